@@ -45,7 +45,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [amendments](amendments.md): how t operators change a running mint, and how everybody follows.
 - [key-rotation](key-rotation.md): making keys in a running mint, with absentees and cheats.
 - [Replacing a guardian](replacing-a-guardian.md): peers repair the seat's shares, and the ledger ends its own era.
-- [Adding and removing guardians](adding-and-removing-guardians.md): a patch that shares every keyset anew, and what it lacks.
+- [Adding and removing guardians](adding-and-removing-guardians.md): every keyset is shared anew, and why all that stay must take part.
 - [Pledges](pledges.md): why a leaver cannot carry on the old era with guardians that missed the handover.
 - [eras-in-statements](eras-in-statements.md): why a restart that loses blocks convicts nobody.
 - [adoption-shortfall](adoption-shortfall.md): telling the payouts of a lost history from the ledger's own.

@@ -5,7 +5,7 @@ A reader who wrote neither checked both. Nothing was compiled for it, so no find
 ## Adding and removing guardians
 
 This is [the change](adding-and-removing-guardians.md) as of `350d3137`. The review advised to keep it, since every find needs a change of size.
-It is a patch instead, because of the first find, and because it has had neither load nor the simulator. The finds are faults of that patch.
+It stayed a patch at first, because of the first find, and because it had had neither load nor the simulator. All five finds are [mended](adding-and-removing-guardians.md#what-a-review-found).
 
 ### 1. High: a complaint comes too late to stop a resharing
 

@@ -14,13 +14,18 @@ import { serveWallet, type Site } from "./site.ts";
 /** It is there to end a hang, not to judge speed. */
 export const TIMEOUT_MS = 300_000;
 const LINKS_PER_ROTATION = 4;
+/** The order, the resharing, the seating and the announcement. */
+const LINKS_PER_ADDITION = 4;
+const FOUNDERS = 4;
 export const PROGRAM = process.env["HARBORMINT_PROGRAM"] ?? resolve("../target/debug/harbormint");
 
 export class LocalFederation {
   readonly folder = mkdtempSync(join(tmpdir(), "harbormint-web-"));
   readonly #children: ChildProcess[] = [];
-  /** Their key files, by their seats. */
-  readonly #newcomers = new Map<number, string>();
+  /** The key files of those that have replaced founders, by the founders' numbers. */
+  readonly #heirsKeys = new Map<number, string>();
+  readonly #addedKeys: string[] = [];
+  #newcomers = 0;
   #name = "mint";
   #printed = "";
   #site: Site | undefined;
@@ -101,43 +106,39 @@ export class LocalFederation {
     await until(() => this.#hasLink(count + LINKS_PER_ROTATION));
   }
 
-  /** Has a newcomer take a seat, as the guide says, and waits until the rotation that follows is over. */
-  async replace(seat: number, leaver: string): Promise<void> {
+  /**
+   * Has a newcomer take the seat of the founder with this number and name, or else a further one, as
+   * the guide says. It waits for the keys of the rotation that follows. Those of a further guardian
+   * stay in their notice, so that only the first keyset is reshared.
+   */
+  async admit(leaver?: { founder: number; name: string }): Promise<void> {
     // The block of ports has room for more guardians, with three ports each.
-    const pages = new URL(this.node(`guardian-${seat}`).url);
-    const address = `${pages.hostname}:${Number(pages.port) - 2 + 3 * 4}`;
-    const [home, count] = [join(this.folder, `newcomer-${seat}`), await this.#links()];
+    const [pages, number] = [new URL(this.node("guardian-0").url), this.#newcomers++];
+    const port = Number(pages.port) + 3 * (FOUNDERS + number);
+    const [home, count] = [join(this.folder, `newcomer-${number}`), await this.#links()];
     mkdirSync(home);
-    const who = ["--replace", leaver, "--name", `Newcomer ${seat}`, "--address", address];
+    const who = ["--name", `Newcomer ${number}`, "--address", `${pages.hostname}:${port - 2}`];
     const files = ["--keys", join(home, "keys"), "--data", join(home, "data"), "--threads", "2"];
-    const { stdout } = this.spawn("setup", "join", this.invite, ...who, ...files);
+    const seat = leaver ? ["--replace", leaver.name] : [];
+    const { stdout } = this.spawn("setup", "join", this.invite, ...seat, ...who, ...files);
     const [code] = (await once(createInterface(stdout), "line")) as [string];
-    const order = [
-      "--replace-guardian",
-      leaver,
-      "--with",
-      code,
-      "--notice",
-      "3s",
-      "--overlap",
-      "0s",
-    ];
-    for (const operator of [0, 1, 2, 3].filter((it) => it !== seat))
-      await this.run("amend", "--keys", this.#keys(operator), "propose", ...order);
-    this.#newcomers.set(seat, join(home, "keys"));
-    await until(() => this.#hasLink(count + LINKS_PER_ROTATION + 1));
-    await until(
-      async () =>
-        (
-          await fetch(`http://${pages.hostname}:${Number(pages.port) + 3 * 4}/ready`).catch(
-            () => {},
-          )
-        )?.ok,
+    const change = leaver ? ["--replace-guardian", leaver.name, "--with"] : ["--add-guardian"];
+    const order = [...change, code, "--notice", leaver ? "3s" : "1day", "--overlap", "0s"];
+    const all = [...Array(FOUNDERS).keys()].map((it) => this.#keys(it)).concat(this.#addedKeys);
+    const operators = all.filter((_, it) => it !== leaver?.founder);
+    for (const keys of operators.slice(0, all.length - Math.floor((all.length - 1) / 3)))
+      await this.run("amend", "--keys", keys, "propose", ...order);
+    if (leaver) this.#heirsKeys.set(leaver.founder, join(home, "keys"));
+    else this.#addedKeys.push(join(home, "keys"));
+    await until(() =>
+      this.#hasLink(count + (leaver ? LINKS_PER_ROTATION + 1 : LINKS_PER_ADDITION)),
     );
+    const ready = `http://${pages.hostname}:${port}/ready`;
+    await until(async () => (await fetch(ready).catch(() => {}))?.ok);
   }
 
   #keys(seat: number): string {
-    return this.#newcomers.get(seat) ?? join(this.folder, this.#name, "keys", `guardian-${seat}`);
+    return this.#heirsKeys.get(seat) ?? join(this.folder, this.#name, "keys", `guardian-${seat}`);
   }
 
   async #hasLink(number: number): Promise<boolean> {

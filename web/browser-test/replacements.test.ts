@@ -1,4 +1,4 @@
-// Every founder is replaced, and the first day's money is still good in both wallets.
+// Four guardians grow to seven, every founder is replaced, and the first day's money is still good in both wallets.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -32,7 +32,8 @@ test("a mint outlives its founders", async (suite) => {
   assert(inFlight.draft);
 
   const founders = sleeper.mint.guardians.map(({ name }) => name);
-  for (const [seat, name] of founders.entries()) await mint.replace(seat, name);
+  for (let count = founders.length; count < 7; count++) await mint.admit();
+  for (const [founder, name] of founders.entries()) await mint.admit({ founder, name });
   const ada = (await Wallet.open(store, options))!;
 
   await suite.test("a deposit that the founders have attested is claimed", async () => {

@@ -131,7 +131,7 @@ export class MemoryMint {
     const newcomers = [{ name: `Newcomer ${seat}`, identity: publicKey(secret), ...site }];
     const seating = { seats: [seat], newcomers };
     const terms = { noteFee, noticeS: 3, overlapS: 0 };
-    this.#amend({ kind: "replaceGuardian", value: { seating, terms } });
+    this.#amend({ kind: "changeRoster", value: { seating, terms } });
     this.#amend({ kind: "seatGuardian", value: seating });
     this.secrets = this.secrets.with(seat, secret);
     return leaver;
@@ -285,7 +285,7 @@ export class MemoryMint {
   #sign(statement: Statement): Attested["attestation"][] {
     const [head, root] = [repeated("00"), hash("leaf", Statement.write(statement))];
     return this.secrets.slice(0, this.federation.t).map((secret, guardian) => {
-      const signed = [hexToBytes(this.federation.id), u8.write(guardian), u64.write(0n)];
+      const signed = [hexToBytes(this.federation.domain), u8.write(guardian), u64.write(0n)];
       const signature = sign(secret, hash("bulletin", ...signed, hexToBytes(head + root)));
       return { header: { guardian, position: 0n, head }, path: [], signature };
     });

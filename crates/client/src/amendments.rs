@@ -1,6 +1,6 @@
 //! Following a mint's amendments. Guardians, gateways and the reserve serve them, and none is trusted.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
 use borsh::BorshDeserialize;
 use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
@@ -10,9 +10,9 @@ use harbormint_protocol::{
 };
 use harbormint_transport::{http::proxy::Proxy, read_body};
 use reqwest::{Client, StatusCode};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::gateway::Failure;
+use crate::{Config, gateway::Failure};
 
 /// With a guardian's ballots, the id of the amendment that its ledger has carried, and that is no link yet.
 pub const CARRIED_HEADER: &str = "harbormint-carried";
@@ -136,6 +136,18 @@ async fn get<T: BorshDeserialize>(
 /// Returns whether t have shown all that they have.
 pub async fn follow_guardians(federation: &Federation, proxy: &Proxy, patience: Duration) -> bool {
     follow_quorum(federation, proxy, patience, None).await == Heard::Quorum
+}
+
+/// [`follow_guardians`] whenever a guardian's statement [does not verify](Config::unverified), for ever.
+///
+/// That is all that a client with the old roster gets once a guardian is added or removed.
+pub async fn follow_resizing(Config { federation, unverified, .. }: Config) -> Infallible {
+    loop {
+        unverified.notified().await;
+        follow_guardians(&federation, &Proxy::default(), HEAD_TIMEOUT).await;
+        // A cheat can send such statements all the time.
+        sleep(GRACE).await;
+    }
 }
 
 /// How the guardians have answered.

@@ -12,7 +12,7 @@ use rand_core::CryptoRng;
 pub struct Config {
     /// Whom to ask, and whom to believe.
     pub federation: Arc<Federation>,
-    /// `host:port` of guardians that are not where the federation file says.
+    /// `host:port` of guardians that are not where the federation file says, by their numbers in it.
     pub addresses: BTreeMap<GuardianId, String>,
     /// The key by which guardians know a gateway that they have listed. Without it, each session has a new one.
     pub identity: Option<Arc<SigningKey>>,
@@ -36,6 +36,8 @@ pub struct Config {
     pub tap: Option<Tap>,
     /// What to show each guardian when a session starts, until the client has a receipt of its own.
     pub shown: Option<Box<ShownReceipt>>,
+    /// Is told of each statement that does not verify, for [`follow_resizing`](crate::amendments::follow_resizing).
+    pub unverified: Arc<tokio::sync::Notify>,
 }
 
 /// What a [`Quorum`](crate::Quorum) needs of a commonware runtime.
@@ -70,6 +72,7 @@ impl Config {
             asks_ready: false,
             tap: None,
             shown: None,
+            unverified: Arc::default(),
         }
     }
 }

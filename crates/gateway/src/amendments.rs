@@ -77,9 +77,10 @@ pub async fn keep_up(federation: Arc<Federation>, receipt_file: Option<PathBuf>)
     }
     let (mut turns, heard) = (interval(AMENDMENTS_INTERVAL), Arc::new(AtomicBool::new(true)));
     turns.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    for guardian in (0..federation.n()).cycle() {
+    for turn in 0.. {
         turns.tick().await;
-        let (url, proxy) = (federation.roster().swap_remove(guardian).url, Proxy::default());
+        let roster = federation.roster();
+        let (url, proxy) = (roster[turn % roster.len()].url.clone(), Proxy::default());
         let (federation, heard) = (federation.clone(), heard.clone());
         // A guardian that hangs must not hold up the news of a rotation from the next.
         tokio::spawn(async move {

@@ -94,6 +94,7 @@ async fn run(
         }
     }
     tokio::spawn(amendments::keep_up(client.federation.clone(), receipt_file.clone()));
+    tokio::spawn(harbormint_client::amendments::follow_resizing(client.clone()));
     client.hold = HOLD_FOR_GUARDIANS;
     client.asks_ready = true;
     let (address, tls) = (entrance.listener.local_addr()?, entrance.tls.is_some());

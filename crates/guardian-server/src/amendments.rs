@@ -46,6 +46,12 @@ pub(super) fn pages(federation: Arc<Federation>, controls: &Controls) -> Router 
     let replacement = async move || {
         shown.amendments().replacements.current.as_ref().map(encode).ok_or(StatusCode::NOT_FOUND)
     };
+    let shown = controls.monitor().clone();
+    let resharing = async move || {
+        let ledger = shown.amendments();
+        let sharing = ledger.rotations.current.as_ref().map(|it| &it.sharing);
+        sharing.filter(|it| it.reshares.is_some()).map(encode).ok_or(StatusCode::NOT_FOUND)
+    };
     let (asked, known) = (controls.clone(), federation.clone());
     let petition = async move |Extension((_, allowance)): Extension<(SocketAddr, Allowance)>,
                                body: Bytes| {
@@ -66,6 +72,7 @@ pub(super) fn pages(federation: Arc<Federation>, controls: &Controls) -> Router 
             "/replacement",
             get(replacement).post(petition).layer(DefaultBodyLimit::max(AMENDMENT_BYTES_MAX)),
         )
+        .route("/resharing", get(resharing))
         .route("/ballots", get(list).post(cast).layer(DefaultBodyLimit::max(AMENDMENT_BYTES_MAX)))
         .merge(eras)
 }

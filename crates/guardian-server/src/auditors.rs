@@ -45,7 +45,7 @@ pub(super) fn pages<R>(setup: &Setup<R>) -> Router {
     let (federation, keys) = (setup.federation.clone(), setup.keys.clone());
     let monitor = setup.controls.monitor().clone();
     let head = async move |Path(nonce): Path<Nonce>| {
-        let me = federation.listing(&keys.identity.public()).map(|(seat, _)| seat);
+        let me = federation.find(&keys.identity.public());
         let me = me.filter(|_| monitor.permissions().may_answer());
         let head = monitor.amendments().chain.head(mint);
         let sign = |me| encode(&HeadReport::sign(&keys.identity, (mint, me), nonce, head));

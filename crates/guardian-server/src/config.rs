@@ -90,7 +90,7 @@ pub struct Config {
     #[command(flatten)]
     pub http: http::Options,
 
-    /// Where to dial each guardian, in roster order [default: as in the federation file].
+    /// Where to dial each guardian: the founders' seats in the file's order, and then any that were added, in turn [default: as in the federation file].
     #[arg(long, env = "HARBORMINT_PEERS", value_name = "HOST:PORT,...", value_delimiter = ',')]
     pub peers: Option<Vec<String>>,
 
@@ -143,14 +143,14 @@ impl Config {
             )));
         }
         let (federation, keys, me) = self.identify()?;
-        let guardians = federation.guardians();
         let (_, public) = federation.listing(&keys.identity.public()).ok_or(Error::ForeignKeys)?;
 
         // In a flag or a variable, an empty list is one empty item.
         let gateways = Vec::from_iter(self.gateway_keys.iter().flatten().copied());
         let peers = self.peers.clone().filter(|peers| *peers != [""]);
-        if peers.as_ref().is_some_and(|peers| peers.len() != guardians.len()) {
-            return Err(Error::Config(format!("`peers` must have {} addresses", guardians.len())));
+        let founders = federation.charter().guardians.len();
+        if peers.as_ref().is_some_and(|peers| peers.len() < founders) {
+            return Err(Error::Config(format!("`peers` must have {founders} addresses")));
         }
         // Anyone can prove a key of small order, such as a placeholder of zeros.
         if let Some(key) = gateways.iter().find(|key| BaseKey::decode(**key).is_none()) {
@@ -173,7 +173,7 @@ impl Config {
             listen_clients: listen(self.listen_clients, &public.client_address, "listen-clients")?,
             peers,
             folder: Folder::at(&self.data),
-            run_file: self.run_file((federation.id(), me))?.unwrap_or_default(),
+            run_file: self.run_file(&federation, &keys)?.unwrap_or_default(),
             reserve: HttpReserve::new(&federation, self.reserve_url.as_deref())
                 .following(&federation)
                 .of_guardian(me, &keys.identity),
@@ -214,8 +214,14 @@ impl Config {
     /// `None` if no folder for it was named, and the usual one will not do.
     pub(super) fn run_file(
         &self,
-        owner: (FederationId, GuardianId),
+        federation: &Federation,
+        keys: &GuardianKeys,
     ) -> Result<Option<RunFile>, Error> {
+        // A newcomer's number may be another guardian's too, earlier or later.
+        let identity = keys.identity.public();
+        let name =
+            federation.charter().find(&identity).map_or(identity.to_string(), |it| it.to_string());
+        let owner = (federation.id(), name);
         let folder = self.run.clone().unwrap_or_else(user_folder);
         RunFile::open(&folder, &self.data, owner).map(Some).or_else(|error| {
             let why = format!("cannot keep the run file in {}: {error}", folder.display());

@@ -36,8 +36,8 @@ impl Config {
     /// [`confirm_copy`], and lets the guardian open without the reserve and its peers until the next
     /// reboot. That word goes into the run file, so that no image of the disk has it.
     pub fn confirm(&self) -> Result<Confirmation, Error> {
-        let (federation, _, me) = self.identify()?;
-        let run_file = self.run_file((federation.id(), me))?;
+        let (federation, keys, _) = self.identify()?;
+        let run_file = self.run_file(&federation, &keys)?;
         let is_running = match confirm_copy(&self.data) {
             Err(Error::FolderInUse(_)) => true,
             confirmed => confirmed.map(|()| false)?,

@@ -95,7 +95,10 @@ impl Config {
         let margin_mb = self.disk_margin_mb;
         let space = move || Space::of(*headroom.lock(), margin_mb);
         loop {
-            let setup = Setup { controls: Controls::new(&setup.federation), ..setup.clone() };
+            let mut setup = Setup { controls: Controls::new(&setup.federation), ..setup.clone() };
+            if let Some(me) = setup.federation.find(&setup.keys.identity.public()) {
+                setup.reserve = setup.reserve.of_guardian(me, &setup.keys.identity);
+            }
             stopping::attach(&setup.controls);
             match self.serve_once(
                 setup,
@@ -132,7 +135,9 @@ impl Config {
         let failure = runner(&self.data, threads).start(|context| async move {
             // While this is handled, a limit on file sizes fails a write instead of killing us.
             let _handled = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
-            let dashboard = dashboard::start(context.child("harbormint"), &setup, settings);
+            let sized = Arc::new(setup.federation.at_this_size());
+            let shown = Setup { federation: sized.clone(), ..setup.clone() };
+            let dashboard = dashboard::start(context.child("harbormint"), &shown, settings);
             let mirror = mirror::Store::new(&self.data);
             let pages = http::serve(
                 context.child("harbormint"),
@@ -155,6 +160,7 @@ impl Config {
             let guardian = run(front.child("harbormint"), context.child("harbormint"), setup);
             select! {
                 failure = front.child("pages").spawn(|_| pages) => failure.unwrap_or(Err(Error::Stopped)),
+                failure = until_outgrown(&sized) => failure,
                 failure = staged => failure.unwrap_or(Err(Error::Stopped)),
                 failure = space::guard(clock, context.child("harbormint"), controls, space, guardian) => failure,
             }
@@ -162,6 +168,14 @@ impl Config {
         end_front();
         failure
     }
+}
+
+/// The pages are made before the guardian has read its era. If that has a roster of another size, all starts again.
+async fn until_outgrown(federation: &Federation) -> Result<Infallible, Error> {
+    while !federation.is_outgrown() {
+        tokio::time::sleep(FOLLOW_INTERVAL).await;
+    }
+    Err(Error::Handover)
 }
 
 /// Keeps other processes out of the data folder, until the result is dropped.

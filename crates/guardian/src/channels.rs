@@ -57,28 +57,31 @@ fn tariffs(guardians: usize, memory: Memory) -> [Tariff; ordering::limits::CHANN
     ordering::tariffs(guardians, memory.lane_window_bytes(guardians))
 }
 
-/// Each guardian's key, and where to dial it.
+/// Each guardian's key, and where to dial it. `overrides` go by [join numbers](Federation::join_numbers).
 pub fn addresses(
     federation: &Federation,
     overrides: Option<&[String]>,
 ) -> Vec<(PublicKey, String)> {
-    let roster = federation.roster().into_iter().enumerate();
+    let roster = federation.join_numbers().into_iter().zip(federation.roster());
     let address = |(number, it): (usize, Guardian)| {
-        (it.identity, overrides.map_or(it.peer_address, |all| all[number].clone()))
+        (it.identity, overrides.and_then(|all| all.get(number).cloned()).unwrap_or(it.peer_address))
     };
     roster.map(address).collect()
 }
 
 /// Dials each guardian that an amendment moves at its new address too.
 fn follow_moves<E: Runtime, R>(context: &E, setup: &Setup<R>) {
-    let (federation, is_overridden) = (setup.federation.clone(), setup.peers.is_some());
+    let (federation, overridden) =
+        (setup.federation.clone(), setup.peers.as_ref().map_or(0, Vec::len));
     let (ledger, links) =
         (setup.controls.monitor().shown_amendments().clone(), setup.controls.links.clone());
     context.child("moves").spawn(move |_| async move {
         loop {
             let changed = ledger.changed();
             federation.follow(&ledger.get().chain.0);
-            for sites in federation.guardian_ids().filter(|_| !is_overridden).map(|it| federation.sites(it)) {
+            let seats = federation.guardian_ids().zip(federation.join_numbers());
+            let listed = seats.filter(|(_, number)| *number >= overridden);
+            for sites in listed.map(|(seat, _)| federation.sites(seat)) {
                 let addresses = Vec::from_iter(sites.iter().map(|it| it.peer_address.clone()));
                 if let Err(error) = links.readdress(sites[0].identity, &addresses) {
                     tracing::warn!(%error, "a guardian has moved to an address that cannot be dialled");

@@ -15,7 +15,7 @@ pub enum Error {
     #[error("the key file does not match any guardian in the federation file")]
     ForeignKeys,
     #[error(
-        "the operators have replaced this guardian. Destroy its key file, and every copy of that"
+        "the operators have replaced or removed this guardian. Destroy its key file, and every copy of that"
     )]
     Replaced,
     #[error("the data folder belongs to another federation")]

@@ -56,7 +56,7 @@ mod sign;
 mod state;
 mod status;
 
-pub use amend::inherit;
+pub use amend::{inherit, judge};
 pub use channels::{Channels, Class, addresses, connect};
 pub use checkpoint::{Certified, Checkpoint};
 pub use disk_health::DiskHealth;

@@ -59,9 +59,14 @@ impl Misconduct {
         };
         federation.under_each_roster().find_map(|then| {
             let seat = self.culprit(&then, rng)?;
-            let counts =
-                |it: &GuardianId| *it == seat || then.guardian(*it) == federation.guardian(*it);
-            witnesses.iter().all(counts).then_some((seat, then.guardian(seat)?.clone()))
+            let is_seated = |it| then.guardian(it).and_then(|it| federation.find(&it.identity));
+            let counts = |it: &GuardianId| *it == seat || is_seated(*it).is_some();
+            // A roster that has grown may have more cheats than it took witnesses before.
+            let are_enough = witnesses.is_empty()
+                || then.f() >= federation.f()
+                || federation.committee().includes_honest(witnesses.len());
+            (are_enough && witnesses.iter().all(counts))
+                .then_some((seat, then.guardian(seat)?.clone()))
         })
     }
 

@@ -15,7 +15,7 @@ use harbormint_transport::{
     fair::Rewarded,
     keys::{self, PeerKey},
 };
-use harbormint_worker::{Keys, Pool};
+use harbormint_worker::Pool;
 use tokio::sync::{Mutex as AsyncMutex, Semaphore, mpsc, watch};
 
 use crate::{
@@ -156,10 +156,9 @@ pub async fn run_on<E: Runtime>(
     let watches = Watches::new(context.current(), setup.memory.part(16, WATCHES_BYTES_MAX));
     let (watches, lag) = (Arc::new(Mutex::new(watches)), Lag::default());
     let keyring = Arc::new(Keyring::new(federation.clone(), me, keys.clone()));
-    let shares = Keys::new(federation.clone(), keys.shares.clone());
     let meter = metrics.clone();
     let charge = move |class, cost| meter.charge_worker(class, cost);
-    let workers = Pool::start(context.child("workers"), shares, setup.cores, charge);
+    let workers = Pool::start(context.child("workers"), keyring.keys(), setup.cores, charge);
     let signer = Arc::new(Signer::new(
         context.child("signer"),
         federation.clone(),

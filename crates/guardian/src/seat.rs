@@ -17,7 +17,7 @@ impl Seat {
     /// Puts this guardian's name to `statements`, which are true of its ledger at `mark`.
     pub fn attest(&self, mark: LedgerHead, statements: Vec<Statement>) -> Bulletin {
         let header = Header { guardian: self.me, mark };
-        Bulletin::sign(&self.keys.identity, self.federation.id(), header, statements)
+        Bulletin::sign(&self.keys.identity, self.federation.statement_domain(), header, statements)
             .into_bulletin()
     }
 }

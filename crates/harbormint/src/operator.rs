@@ -66,11 +66,11 @@ impl Operator {
         let (id, chain) = (founded.id(), founded.amendments());
         let federation = files.federation.as_deref().map_or(Ok(founded), files::read_json)?;
         federation.follow(&chain.0);
-        let guardian = keys.owner(&federation).filter(|_| federation.id() == id);
-        let guardian = guardian.context("the key file belongs to another federation")?;
+        let owner = keys.owner(&federation).filter(|_| federation.id() == id);
+        owner.context("the key file belongs to another federation")?;
         follow_mint(&federation, reserve_url, PATIENCE).await;
         let seat = federation.find(&keys.identity.public());
-        seat.context("the guardian of this key file has no seat in the mint now")?;
+        let guardian = seat.context("the guardian of this key file has no seat in the mint now")?;
         Ok(Self { federation, guardian, keys })
     }
 }

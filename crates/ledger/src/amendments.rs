@@ -5,7 +5,7 @@
 //! | a ballot | its number is above that operator's last | it replaces that. t for one amendment that extends the chain carry it |
 //! | an endorsement | it is of the carried amendment | t of them make it the next link |
 //! | a step of a rotation | see `rotation.rs` | t votes for its next stage carry the amendment for that |
-//! | a petition, pieces or a pledge | see `replacement.rs` | the newcomer's word that it is ready, and enough pledges, carry its seating |
+//! | a petition, pieces or a pledge | see `replacement.rs` | enough pledges carry the seating |
 //! | a staged program | see `programs.rs` | nothing is carried, since wallets need not know |
 //! | a succession | it replaces the chain's reserve, and nothing is carried | it carries the amendment for that |
 //! | a lost link | it extends the chain, and nothing is carried | it is the next link. What its carrying did is not done again |
@@ -16,11 +16,12 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{
-    Amendment, AmendmentStep, Ballot, Chain, Change, Digest, Federation, GuardianId, Link,
+    Amendment, AmendmentStep, Ballot, Chain, Change, Digest, Federation, GuardianId, Link, Seating,
     Succession,
+    limits::{ROTATIONS_BYTES_MAX, dealings_bytes, keyset_bytes},
 };
 
-use crate::{Programs, Replacement, Replacements, Rotations, Section, Trailer};
+use crate::{Programs, Replacements, Rotations, Section, Trailer};
 
 /// The amendments in force, and those on their way.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -71,9 +72,28 @@ impl Amendments {
         self.chain.roster_number() + u32::from(is_carried) > number
     }
 
-    /// Whether the checkpoints have room for another keyset.
-    pub fn may_rotate(&self, federation: &Federation) -> bool {
-        self.chain.announced().count() < federation.rotations_max()
+    /// Whether the checkpoints have room for the keys that `amendment` orders, new or reshared.
+    ///
+    /// A change of size must leave room for a further rotation, so that a guardian can still be replaced.
+    pub fn has_room_for(&self, federation: &Federation, amendment: &Amendment) -> bool {
+        let keys_bytes = |change: &Change| match change {
+            Change::AnnounceKeyset(spec, _) | Change::ReshareKeyset(_, spec) => {
+                keyset_bytes(spec.denominations.first().map_or(0, |it| it.shares.len()))
+            }
+            _ => 0,
+        };
+        // Only keysets that have been active keep their dealings, and the file's have none until they are reshared.
+        let (n, founded) = (federation.n(), federation.keyset_specs().len());
+        let used = founded + self.chain.activated().count();
+        let dealt = if federation.has_resized() { used } else { used - founded };
+        let taken = dealt * dealings_bytes(n) + self.chain.changes().map(keys_bytes).sum::<usize>();
+        let (sharings, n) = match amendment.replacement() {
+            _ if amendment.rotation().is_none() => return true,
+            Some(Seating::Add(_)) => (used + 2, n + 1),
+            Some(Seating::Remove(_)) => (used + 2, n - 1),
+            Some(Seating::Replace(..)) | None => (1, n),
+        };
+        taken + sharings * (dealings_bytes(n) + keyset_bytes(n)) <= ROTATIONS_BYTES_MAX
     }
 
     pub(crate) fn write_trailer(&self, trailer: &mut Trailer) {
@@ -99,14 +119,13 @@ impl Amendments {
     ) -> Option<Amendment> {
         // What the rest of an era's last block holds was checked against the old roster.
         (this.replacements.ended_era != Some(era)).then_some(())?;
+        let federation = &federation.after_chain(&this.chain);
         // A batch may have been vouched for before a change of roster, and be ordered after it.
-        let is_signed = |chain: &Chain| {
-            chain.roster_number() == 0 || step.verify(&federation.after_chain(chain))
-        };
+        let is_signed = || federation.roster_number() == 0 || step.verify(federation);
         // A ballot or endorsement that changes nothing costs no copy.
         match step {
             AmendmentStep::Ballot(ballot) => {
-                (this.is_news(ballot) && is_signed(&this.chain)).then_some(())?;
+                (this.is_news(ballot) && is_signed()).then_some(())?;
                 Arc::make_mut(this).ballots.insert(ballot.guardian, ballot.clone());
             }
             AmendmentStep::Endorsement(id, endorsement) => {
@@ -114,7 +133,7 @@ impl Amendments {
                 let all = &carried.endorsements;
                 let place =
                     all.binary_search_by_key(&endorsement.guardian, |it| it.guardian).err()?;
-                is_signed(&this.chain).then_some(())?;
+                is_signed().then_some(())?;
                 let this = Arc::make_mut(this);
                 let link = this.carried.take_if(|link| {
                     link.endorsements.insert(place, *endorsement);
@@ -132,17 +151,15 @@ impl Amendments {
                 }
             }
             AmendmentStep::Rotation(step) => {
-                let roster = this.chain.roster_number();
-                Arc::make_mut(this).rotations.apply(lane, step, federation.t(), roster)
+                Arc::make_mut(this).rotations.apply(lane, step, federation)
             }
             AmendmentStep::Petition(petition) => {
-                let replacements = &mut Arc::make_mut(this).replacements;
-                let current = replacements.current.as_mut()?;
-                current.hear(petition);
-                replacements.is_pledged |= current.is_ready;
+                let Self { replacements, rotations, .. } = Arc::make_mut(this);
+                replacements.hear(federation, petition, rotations)
             }
             AmendmentStep::Pledge(order) => {
-                Arc::make_mut(this).replacements.current.as_mut()?.pledge(lane, *order)
+                let author = federation.guardian(lane)?.identity;
+                Arc::make_mut(this).replacements.current.as_mut()?.pledge(author, *order)
             }
             AmendmentStep::Pieces(order, number, pieces) => {
                 let current = Arc::make_mut(this).replacements.current.as_mut()?;
@@ -173,30 +190,25 @@ impl Amendments {
     fn carry(&mut self, federation: &Federation) -> Option<Amendment> {
         self.carried.is_none().then_some(())?;
         let approved = self.pending(federation).into_iter().find(|(amendment, in_favour)| {
-            in_favour.len() >= federation.t()
-                && (amendment.rotation().is_none() || self.may_rotate(federation))
+            in_favour.len() >= federation.t() && self.has_room_for(federation, amendment)
         });
         let amendment = match approved {
             Some((amendment, _)) => amendment.clone(),
             None => {
-                let is_due = |it: &Replacement| {
-                    it.is_ready && it.awaited(&federation.after_chain(&self.chain), &[]).is_empty()
-                };
-                let changes = vec![match self.replacements.current.as_ref() {
-                    Some(it) if is_due(it) => Change::SeatGuardian(it.seating.clone().into()),
-                    _ => self.rotations.advance(federation.t())?,
-                }];
+                let due = self.replacements.advance(federation, &mut self.rotations);
+                let changes = vec![due.or_else(|| self.rotations.advance(federation.t()))?];
                 Amendment { previous: self.chain.head(federation.id()), changes }
             }
         };
         if let Some(terms) = amendment.rotation() {
-            // The later order counts. A replacement's own rotation begins with the seating.
-            let so_far = (&self.chain, &self.replacements);
-            let replace = |it| Replacement::new(federation, so_far, amendment.id(), it, terms);
-            self.replacements.current = amendment.replacement().map(replace);
-            match self.replacements.current {
-                Some(_) => self.rotations.current = None,
-                None => self.rotations.begin(terms, amendment.id(), self.chain.roster_number()),
+            // The later order counts. A change of roster has its own rotation, after the seating.
+            let Self { chain, replacements, rotations, .. } = self;
+            (replacements.current, rotations.current, rotations.reshared) = Default::default();
+            match amendment.replacement() {
+                Some(it) => {
+                    replacements.begin((federation, chain), (amendment.id(), it, terms), rotations)
+                }
+                None => rotations.begin(terms, amendment.id(), chain.roster_number()),
             }
         }
         self.carried = Some(Link { amendment: amendment.clone(), endorsements: Vec::new() });
@@ -205,13 +217,13 @@ impl Amendments {
 
     /// Ends `era`, whose last link is the seating with this id.
     fn seat(&mut self, federation: &Federation, seating: Digest, era: u32) {
-        (self.replacements.ended_era, self.replacements.is_pledged) = (Some(era), false);
         // The leaver's ballot must not bind the newcomer, and another newcomer may no longer fit.
         let next = federation.after_chain(&self.chain);
         self.ballots.retain(|_, it| it.verify(&next));
-        if let Some(done) = self.replacements.current.take() {
-            self.rotations.begin(done.rotation, seating, self.chain.roster_number());
-            self.replacements.done.insert(done.seating.seat, done);
+        // Guardians say again what they have staged, perhaps under other numbers.
+        self.programs.staged.clear();
+        if let Some(terms) = self.replacements.seat(era, &mut self.rotations) {
+            self.rotations.begin(terms, seating, self.chain.roster_number());
         }
     }
 }

@@ -7,6 +7,9 @@
 //! | announced | activating | an amendment does, and the dealings are kept for ever |
 //! | dealing or announced | barring a dealer | all deal again, without that one |
 //! | active | retiring | an amendment retires the older keysets, and the rotation is over |
+//!
+//! Before a guardian is added or removed, each keyset is *reshared* in turn. That is a rotation
+//! which ends with its first stage, and `replacement.rs` says when.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,9 +17,10 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{
-    Act, Change, Dealing, Digest, Disclosure, GuardianId, KeysetId, Proposal, RotationStep,
-    RotationTerms, SealedShares, hash,
+    Act, Change, Dealing, Digest, Disclosure, Federation, GuardianId, KeysetId, KeysetSpec,
+    Proposal, Resharing, RotationStep, RotationTerms, SealedShares, hash,
 };
 
 /// The rotation under way, and what earlier ones have left.
@@ -24,8 +28,11 @@ use harbormint_protocol::{
 pub struct Rotations {
     /// A new order from the operators replaces it.
     pub current: Option<Rotation>,
-    /// For each keyset that a rotation has activated. A guardian gets its shares from here at each start.
+    /// For each keyset that a rotation has activated, or that has been reshared for this roster's size.
+    /// A guardian gets its shares from here at each start.
     pub sharings: BTreeMap<KeysetId, Sharing>,
+    /// Those that take their place once a guardian is added or removed.
+    pub(crate) reshared: BTreeMap<KeysetId, Sharing>,
 }
 
 /// One rotation.
@@ -61,9 +68,11 @@ pub struct Sharing {
     pub attempt: Digest,
     /// The number of the roster that deals.
     pub roster: u32,
+    /// What each dealing must say that it reshares.
+    pub reshares: Option<Resharing>,
     /// At most t, each of another dealer.
     pub dealings: Vec<Arc<Dealing>>,
-    /// The first against each dealer by each accuser, unchecked.
+    /// The first against each dealer by each recipient, unchecked.
     pub complaints: BTreeMap<(GuardianId, GuardianId), Disclosure>,
     /// Each guardian's newest.
     pub repairs: BTreeMap<GuardianId, Repair>,
@@ -81,8 +90,14 @@ pub struct Repair {
 }
 
 impl Rotations {
-    /// Takes a step from the lane of `author`, in a mint whose quorum is `t`.
-    pub(crate) fn apply(&mut self, author: GuardianId, step: &RotationStep, t: usize, roster: u32) {
+    /// Takes a step from the lane of `author`, who is on the roster of `federation`.
+    pub(crate) fn apply(
+        &mut self,
+        author: GuardianId,
+        step: &RotationStep,
+        federation: &Federation,
+    ) {
+        let (t, roster) = (federation.t(), federation.roster_number());
         let is_meant = |sharing: &Sharing| sharing.attempt == step.attempt;
         let kept = self.sharings.values_mut().find(|it| is_meant(it));
         let current = self.current.as_mut().filter(|it| is_meant(&it.sharing));
@@ -90,6 +105,7 @@ impl Rotations {
             (Act::Deal(dealing), None, Some(Rotation { sharing, barred, .. })) => {
                 let may_deal = (dealing.body.dealer, dealing.body.roster)
                     == (author, sharing.roster)
+                    && dealing.body.reshares == sharing.reshares
                     && !barred.contains(&author);
                 if may_deal && sharing.dealings.len() < t && sharing.dealing(author).is_none() {
                     sharing.dealings.push(dealing.clone());
@@ -100,7 +116,9 @@ impl Rotations {
             }
             (Act::Complain(dealer, disclosure), Some(sharing), _)
             | (Act::Complain(dealer, disclosure), None, Some(Rotation { sharing, .. })) => {
-                sharing.complaints.entry((*dealer, author)).or_insert(*disclosure);
+                if let Some(accuser) = federation.guardian(author) {
+                    sharing.complain(federation, &accuser.identity, (*dealer, *disclosure));
+                }
             }
             (Act::AskForRepair(helpers), Some(sharing), _) if !helpers.contains(&author) => {
                 let repair = Repair { roster, helpers: helpers.clone(), pieces: BTreeMap::new() };
@@ -119,7 +137,32 @@ impl Rotations {
 
     /// Begins the rotation that the amendment with this id orders.
     pub(crate) fn begin(&mut self, terms: RotationTerms, amendment: Digest, roster: u32) {
-        self.current = Some(Rotation::new(terms, (amendment, roster), BTreeSet::new()));
+        self.current = Some(Rotation::new(terms, (amendment, roster, None), BTreeSet::new()));
+    }
+
+    /// Begins to reshare a keyset for the change of roster that `order` names. Barred dealers stay so.
+    pub(crate) fn begin_resharing(
+        &mut self,
+        terms: RotationTerms,
+        (order, roster): (Digest, u32),
+        resharing: Resharing,
+    ) {
+        let attempt = hash("harbormint/1/resharing", &(order, resharing.keyset));
+        let barred = self.current.take().map(|it| it.barred).unwrap_or_default();
+        self.current = Some(Rotation::new(terms, (attempt, roster, Some(resharing)), barred));
+    }
+
+    /// The resharing under way, if `t` have voted for one sum of it, with that sum and its voters.
+    pub(crate) fn agreed_resharing(
+        &self,
+        t: usize,
+    ) -> Option<(&Sharing, Arc<KeysetSpec>, Vec<GuardianId>)> {
+        let rotation = self.current.as_ref().filter(|it| it.sharing.reshares.is_some())?;
+        let (agreed, _) = rotation.agreed(t)?;
+        let voters = rotation.votes.iter().filter(|(_, (it, _))| *it == agreed);
+        let voters = voters.map(|(voter, _)| *voter).collect();
+        let Proposal::Announce(spec) = agreed else { return None };
+        Some((&rotation.sharing, spec, voters))
     }
 
     /// Acts on a proposal that has `t` votes. Returns the change that is to be carried for it.
@@ -136,7 +179,7 @@ impl Rotations {
                 rotation.begin_again();
                 return None;
             }
-            (Stage::Dealing, Proposal::Announce(spec)) => {
+            (Stage::Dealing, Proposal::Announce(spec)) if rotation.sharing.reshares.is_none() => {
                 (Stage::Announced(spec.id()), Change::AnnounceKeyset(spec, rotation.terms.note_fee))
             }
             (Stage::Announced(keyset), Proposal::Activate) => {
@@ -159,17 +202,17 @@ impl Rotation {
     /// No dealing is used again, or cheats could know the difference between two keys.
     fn begin_again(&mut self) {
         let attempt = hash("harbormint/1/attempt", &self.sharing.attempt);
-        *self =
-            Self::new(self.terms, (attempt, self.sharing.roster), std::mem::take(&mut self.barred));
+        let sharing = (attempt, self.sharing.roster, self.sharing.reshares.take());
+        *self = Self::new(self.terms, sharing, std::mem::take(&mut self.barred));
     }
 
     fn new(
         terms: RotationTerms,
-        (attempt, roster): (Digest, u32),
+        (attempt, roster, reshares): (Digest, u32, Option<Resharing>),
         barred: BTreeSet<GuardianId>,
     ) -> Self {
         let (dealings, complaints, repairs, votes) = Default::default();
-        let sharing = Sharing { attempt, roster, dealings, complaints, repairs };
+        let sharing = Sharing { attempt, roster, reshares, dealings, complaints, repairs };
         Self { terms, stage: Stage::Dealing, since_s: 0, sharing, barred, votes }
     }
 
@@ -184,6 +227,23 @@ impl Rotation {
 }
 
 impl Sharing {
+    /// The number among its recipients of the one with this key. `federation` has the dealers' size.
+    pub fn place_of(&self, federation: &Federation, identity: &PublicKey) -> Option<GuardianId> {
+        let recipients = Resharing::recipients(&self.reshares, federation);
+        recipients.iter().position(|it| it == identity).map(|it| GuardianId(it as u8))
+    }
+
+    pub(crate) fn complain(
+        &mut self,
+        federation: &Federation,
+        accuser: &PublicKey,
+        (dealer, disclosure): (GuardianId, Disclosure),
+    ) {
+        if let Some(place) = self.place_of(federation, accuser) {
+            self.complaints.entry((dealer, place)).or_insert(disclosure);
+        }
+    }
+
     /// The dealing of `dealer`, if it is one of those that count.
     pub fn dealing(&self, dealer: GuardianId) -> Option<&Arc<Dealing>> {
         self.dealings.iter().find(|it| it.body.dealer == dealer)
@@ -197,7 +257,7 @@ mod tests {
     #[test]
     fn two_false_clocks_of_five_do_not_set_the_time() {
         let terms = RotationTerms { note_fee: Default::default(), notice_s: 3, overlap_s: 0 };
-        let mut rotation = Rotation::new(terms, (Digest([0; 32]), 0), BTreeSet::new());
+        let mut rotation = Rotation::new(terms, (Digest([0; 32]), 0, None), BTreeSet::new());
         for (guardian, clock_s) in (0..).zip([0, 502, 0, 500, 501]) {
             rotation.votes.insert(GuardianId(guardian), (Proposal::Activate, clock_s));
         }

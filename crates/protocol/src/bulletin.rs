@@ -87,7 +87,7 @@ impl Bulletin {
             return None;
         }
         let tree = tree(&self.statements)?;
-        let message = self.header.message(federation.id(), tree.root());
+        let message = self.header.message(federation.statement_domain(), tree.root());
         let valid =
             federation.guardian(self.header.guardian)?.identity.verify(&message, &self.signature);
         valid.then_some(OpenBulletin { bulletin: self, tree })
@@ -152,7 +152,7 @@ impl Attestation {
         let root = merkle::climb(statement.leaf(), &self.path);
         Some(Signed {
             key: federation.guardian(self.guardian())?.identity,
-            message: self.header.message(federation.id(), root),
+            message: self.header.message(federation.statement_domain(), root),
             signature: self.signature,
         })
     }

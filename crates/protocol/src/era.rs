@@ -183,7 +183,7 @@ impl Motion {
         if let Self::Restart(it) | Self::Handover(it, _) = self { Some(it) } else { None }
     }
 
-    /// The newcomer that it seats, if it is a handover.
+    /// How the roster changes, if it is a handover.
     fn seating(&self) -> Option<&Seating> {
         if let Self::Handover(_, seating) = self { Some(seating) } else { None }
     }
@@ -225,6 +225,13 @@ impl Eras {
         let is_earlier =
             |it: &&Motion| matches!(it, Motion::Handover(end, _) if end.height < height);
         self.motions().filter(is_earlier).count() as u32
+    }
+
+    /// Whether a guardian has been added or removed at the block at `height`, or later.
+    pub fn has_resized_since(&self, height: u64) -> bool {
+        self.motions().any(
+            |it| matches!(it, Motion::Handover(end, seating) if end.height >= height && seating.resizes()),
+        )
     }
 
     /// The steps that have replaced the reserve, oldest first.

@@ -10,16 +10,16 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_crypto::{Committee, byte_array, ed25519};
+use harbormint_crypto::{Committee, bls, byte_array, ed25519};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Chain, Change, Digest, Eras, Invite, Keyset, KeysetId, KeysetSpec, Link, NoteFee,
-    Seating, Unit, hash,
+    Account, Chain, Change, Denomination, Digest, Eras, Invite, Keyset, KeysetId, KeysetSpec, Link,
+    NoteFee, Seating, Unit, hash,
     keysets::Keysets,
     limits::{
-        DENOMINATIONS, EPOCH_BATCH_BYTES_MAX, GUARDIANS_MAX, GUARDIANS_MIN, MOVES_MAX,
-        NOTE_FEE_MAX, ROTATIONS_BYTES_MAX, SEGMENT_ENTRIES_MAX,
+        EPOCH_BATCH_BYTES_MAX, GUARDIANS_MAX, GUARDIANS_MIN, MOVES_MAX, NOTE_FEE_MAX,
+        SEGMENT_ENTRIES_MAX,
     },
     roster::{FOUNDERS, RosterIndex, Rosters},
     unit::{self, CODE_LEN_MAX, DECIMALS_MAX},
@@ -35,8 +35,17 @@ pub struct Federation {
     id: FederationId,
     file: Arc<File>,
     learnt: Arc<Learnt>,
-    /// Set in a [view of one roster](Self::under_each_roster).
-    fixed_roster: Option<RosterIndex>,
+    view: View,
+}
+
+/// Which roster's word counts.
+#[derive(Clone, Copy)]
+enum View {
+    Newest,
+    /// See [`Federation::under_each_roster`].
+    Roster(RosterIndex),
+    /// The newest that this one has sized. See [`Federation::at_this_size`].
+    Size(RosterIndex),
 }
 
 /// What changes after the founding.
@@ -250,7 +259,7 @@ impl Federation {
             if link.amendment.previous == head
                 && link.verify(&signers)
                 && let Some(next) = signers.after_link(link)
-                && self.add_keyset(link)
+                && next.add_keys(link, &chain.0)
             {
                 (head, signers) = (link.amendment.id(), next);
                 Arc::make_mut(&mut chain).0.push(link.clone());
@@ -270,7 +279,11 @@ impl Federation {
             let lost = chain.announced().map(KeysetSpec::id).filter(|id| !announced.contains(id));
             lost.for_each(|id| self.learnt.keysets.lose(id));
             // A keyset that is here already is refused as a repeat, and stays.
-            ledger.0.iter().for_each(|link| _ = self.add_keyset(link));
+            let mut signers = self.under(FOUNDERS);
+            for (count, link) in ledger.0.iter().enumerate() {
+                signers = signers.after_link(link).unwrap_or(signers);
+                signers.add_keys(link, &ledger.0[..count]);
+            }
             let ids = chain.0.iter().map(|link| link.amendment.id());
             let mut dropped = self.learnt.dropped.write().unwrap_or_else(PoisonError::into_inner);
             dropped.extend(ids.filter(|id| !ledger.passes(self.id, *id)));
@@ -289,13 +302,26 @@ impl Federation {
         chain.0.len() > saved.0.len() || is_dropped && !chain.passes(self.id, head)
     }
 
-    /// Adds the keyset that `link` announces. Returns false if it names one that cannot be used.
-    fn add_keyset(&self, link: &Link) -> bool {
+    /// Adds the keys that `link` brings into use, for this roster, which is the one after it. Returns
+    /// false if it names a keyset that cannot be used.
+    fn add_keys(&self, link: &Link, earlier: &[Link]) -> bool {
+        let (keysets, size) = (&self.learnt.keysets, (self.sized_by(), self.n()));
         match &link.amendment.changes[..] {
-            [Change::AnnounceKeyset(spec, fee)] => {
-                self.learnt.keysets.add(spec, *fee, self.n()).is_ok()
+            [Change::AnnounceKeyset(spec, fee)] => keysets.add(spec, *fee, size).is_ok(),
+            [Change::SeatGuardian(seating)] if seating.resizes() => {
+                let amendments = earlier.iter().rev().map(|it| &it.amendment);
+                for since_the_order in amendments.take_while(|it| it.rotation().is_none()) {
+                    if let [Change::ReshareKeyset(id, spec)] = &since_the_order.changes[..] {
+                        keysets.reshare(*id, spec, size);
+                    }
+                }
+                true
             }
-            [Change::ActivateKeyset(id) | Change::RetireBefore(id)] => self.keyset(*id).is_some(),
+            [
+                Change::ActivateKeyset(id)
+                | Change::RetireBefore(id)
+                | Change::ReshareKeyset(id, _),
+            ] => self.keyset(*id).is_some(),
             _ => true,
         }
     }
@@ -303,12 +329,6 @@ impl Federation {
     /// Whether an amendment could announce these keys: they are valid points, and all new.
     pub fn could_add(&self, spec: &KeysetSpec) -> bool {
         self.learnt.keysets.check(spec, NoteFee::default(), self.n()).is_ok()
-    }
-
-    /// How many keysets amendments may announce before no more rotations are carried.
-    pub fn rotations_max(&self) -> usize {
-        let (n, t) = (self.n(), self.t());
-        ROTATIONS_BYTES_MAX / (DENOMINATIONS * (t * (96 * t + 32 * n) + 96 * (n + 1)))
     }
 
     /// The guardians, each at the first of its [`sites`](Self::sites).
@@ -320,9 +340,11 @@ impl Federation {
     ///
     /// Neither has a date, so whoever calls the guardian tries both.
     pub fn sites(&self, id: GuardianId) -> Vec<Guardian> {
-        let Some(listed) = self.guardian(id) else { return Vec::new() };
+        // A guardian may have been removed since the caller took its number.
+        let listed = self.under_each_roster().find_map(|it| it.guardian(id).cloned());
+        let Some(listed) = listed else { return Vec::new() };
         let amended = self.listing(&listed.identity).map(|(_, it)| it);
-        amended.filter(|it| it != listed).into_iter().chain([listed.clone()]).collect()
+        amended.filter(|it| *it != listed).into_iter().chain([listed]).collect()
     }
 
     /// The [`sites`](Self::sites) of all guardians.
@@ -441,6 +463,28 @@ impl Federation {
         self.learnt.keysets.once_known(id)
     }
 
+    /// The key that checks a guardian's shares. It changes when a guardian is added or removed.
+    pub fn share_key(
+        &self,
+        keyset: KeysetId,
+        denomination: Denomination,
+        guardian: GuardianId,
+    ) -> Option<&bls::PublicKey> {
+        self.learnt.keysets.shared(keyset, self.sized_by())?.share_key(denomination, guardian)
+    }
+
+    /// Whether these are `guardian`'s shares. One that signed with a false share would convict itself.
+    pub fn are_shares(
+        &self,
+        keyset: KeysetId,
+        guardian: GuardianId,
+        shares: &[bls::SecretKey],
+    ) -> bool {
+        let keys = Denomination::all().map(|it| self.share_key(keyset, it, guardian));
+        keys.map(|it| it.map(bls::PublicKey::encode))
+            .eq(shares.iter().map(|it| Some(it.public().encode())))
+    }
+
     /// Every keyset, oldest first.
     pub fn keysets(&self) -> impl Iterator<Item = &Keyset> {
         self.learnt.keysets.iter()
@@ -473,7 +517,7 @@ impl Federation {
         &self.learnt.rosters.get(self.roster_index()).guardians
     }
 
-    /// How many guardians have been replaced.
+    /// How often the roster has changed.
     pub fn roster_number(&self) -> u32 {
         self.learnt.rosters.get(self.roster_index()).number
     }
@@ -484,15 +528,63 @@ impl Federation {
         Some(GuardianId(index as u8))
     }
 
-    /// The seat and the latest addresses of a founder, or of a newcomer that operators have approved.
-    pub fn listing(&self, identity: &ed25519::PublicKey) -> Option<(GuardianId, Guardian)> {
-        let founders = self.charter();
-        let founder =
-            founders.find(identity).map(|it| (it, founders.guardians[it.index()].clone()));
-        self.amendments().listing(identity, founder)
+    /// For each seat, a number that its guardian keeps while others come and go.
+    ///
+    /// Founders have theirs from the file. A newcomer has that of the guardian that it has replaced,
+    /// or else the next that was never used.
+    pub fn join_numbers(&self) -> Vec<usize> {
+        let rosters = &self.learnt.rosters;
+        let all = Vec::from_iter(rosters.back_from(self.roster_index()).map(|it| rosters.get(it)));
+        let mut numbers = Vec::from_iter(0..self.charter().guardians.len());
+        let mut unused = numbers.len();
+        for roster in all.into_iter().rev() {
+            match &roster.origin {
+                Some((_, Seating::Remove(seat))) => _ = numbers.remove(seat.index()),
+                Some((_, Seating::Add(newcomer))) => {
+                    let seat =
+                        roster.guardians.partition_point(|it| it.identity < newcomer.identity);
+                    numbers.insert(seat, unused);
+                    unused += 1;
+                }
+                Some((_, Seating::Replace(..))) | None => {}
+            }
+        }
+        numbers
     }
 
-    /// Whether this newcomer could take its seat.
+    /// The first seat and the latest addresses of a founder, or of a newcomer that operators have approved.
+    pub fn listing(&self, identity: &ed25519::PublicKey) -> Option<(GuardianId, Guardian)> {
+        self.amendments().listing(identity, &self.charter().guardians)
+    }
+
+    /// Whether a guardian has been added or removed since the founding.
+    pub fn has_resized(&self) -> bool {
+        self.sized_by() != FOUNDERS
+    }
+
+    /// What guardians sign their statements under: the id, until one of them is added or removed.
+    ///
+    /// Their shares then change. A share must not verify as of another size, where it would be a false one.
+    pub fn statement_domain(&self) -> FederationId {
+        match self.learnt.rosters.get(self.sized_by()).number {
+            0 => self.id,
+            number => FederationId(hash("harbormint/1/resized", &(self.id, number)).0),
+        }
+    }
+
+    /// A view that follows replacements, and stays behind once a guardian is added or removed.
+    ///
+    /// It is for whatever keeps something for each guardian, and is made anew when it [is outgrown](Self::is_outgrown).
+    pub fn at_this_size(&self) -> Self {
+        Self { view: View::Size(self.sized_by()), ..self.share() }
+    }
+
+    /// Whether this view has stayed behind the adding or removing of a guardian.
+    pub fn is_outgrown(&self) -> bool {
+        self.sized_by() != self.learnt.rosters.get(self.learnt.roster.load(SeqCst)).sized_by
+    }
+
+    /// Whether the roster could change in this way.
     pub fn could_seat(&self, seating: &Seating) -> bool {
         self.learnt.rosters.preview(self.roster_index(), seating).is_some()
     }
@@ -558,11 +650,23 @@ impl Federation {
     }
 
     fn under(&self, roster: RosterIndex) -> Self {
-        Self { fixed_roster: Some(roster), ..self.share() }
+        Self { view: View::Roster(roster), ..self.share() }
     }
 
     fn roster_index(&self) -> RosterIndex {
-        self.fixed_roster.unwrap_or_else(|| self.learnt.roster.load(SeqCst))
+        let Learnt { rosters, roster: newest, .. } = &*self.learnt;
+        match self.view {
+            View::Newest => newest.load(SeqCst),
+            View::Roster(index) => index,
+            View::Size(first) => {
+                let mut all = rosters.back_from(newest.load(SeqCst));
+                all.find(|it| rosters.get(*it).sized_by == first).unwrap_or(first)
+            }
+        }
+    }
+
+    fn sized_by(&self) -> RosterIndex {
+        self.learnt.rosters.get(self.roster_index()).sized_by
     }
 }
 
@@ -669,7 +773,8 @@ impl TryFrom<File> for Federation {
         file.charter.check()?;
         file.keysets.first().ok_or(FederationError::Keyset)?;
         let keysets = Keysets::default();
-        file.keysets.iter().try_for_each(|spec| keysets.add(spec, *note_fee, guardians.len()))?;
+        let size = (FOUNDERS, guardians.len());
+        file.keysets.iter().try_for_each(|spec| keysets.add(spec, *note_fee, size))?;
 
         let roster: Vec<_> = guardians.iter().map(|g| (&g.name, g.identity)).collect();
         let constitution = (name, roster, reserve.identity, epochs, note_fee, &file.keysets[..1]);
@@ -687,7 +792,7 @@ impl TryFrom<File> for Federation {
             successors: RwLock::default(),
         };
         let (file, learnt) = (file.into(), learnt.into());
-        Ok(Self { id: FederationId(id.0), file, learnt, fixed_roster: None })
+        Ok(Self { id: FederationId(id.0), file, learnt, view: View::Newest })
     }
 }
 

@@ -11,8 +11,8 @@ use zeroize::Zeroizing;
 
 use crate::{
     Charter, Denomination, DenominationKeys, EpochRules, Federation, FederationError, Guardian,
-    GuardianId, KeysetId, KeysetSpec, Note, NoteFee, OwnedNote, ReserveInfo, Seating, Serial, Site,
-    Suite, decode, encode,
+    GuardianId, KeysetId, KeysetSpec, Newcomer, Note, NoteFee, OwnedNote, ReserveInfo, Seating,
+    Serial, Site, Suite, decode, encode,
 };
 
 /// All that one guardian must keep secret, and all that its operator must back up.
@@ -101,7 +101,7 @@ impl Dealt {
         loop {
             let key = SigningKey::random(rng);
             let (name, identity) = (line("newcomer"), key.public());
-            let seating = Seating { seat, name, identity, site: site.clone() };
+            let seating = Seating::Replace(seat, Newcomer { name, identity, site: site.clone() });
             if federation.could_seat(&seating) {
                 return (key, seating);
             }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::{
-    bls::{EncodedKey, PublicKey, SecretKey},
+    bls::{EncodedKey, PublicKey},
     byte_array,
 };
 use serde::{Deserialize, Serialize};
@@ -70,16 +70,13 @@ impl Keyset {
         &self.mint_keys[usize::from(denomination.exponent())]
     }
 
-    /// The key that checks `guardian`'s shares. Panics if the federation has no such guardian.
-    pub fn share_key(&self, denomination: Denomination, guardian: GuardianId) -> &PublicKey {
-        &self.share_keys[usize::from(denomination.exponent())][guardian.index()]
-    }
-
-    /// Whether these are `guardian`'s shares. One that signed with a false share would convict itself.
-    pub fn has_shares(&self, guardian: GuardianId, shares: &[SecretKey]) -> bool {
-        Denomination::all()
-            .map(|it| self.share_key(it, guardian).encode())
-            .eq(shares.iter().map(|it| it.public().encode()))
+    /// See [`Federation::share_key`](crate::Federation::share_key).
+    pub(crate) fn share_key(
+        &self,
+        denomination: Denomination,
+        guardian: GuardianId,
+    ) -> Option<&PublicKey> {
+        self.share_keys[usize::from(denomination.exponent())].get(guardian.index())
     }
 
     pub(crate) fn decode(spec: &KeysetSpec, note_fee: NoteFee, guardians: usize) -> Option<Self> {
@@ -100,6 +97,12 @@ impl KeysetSpec {
     pub(crate) fn is_well_formed(&self, guardians: usize) -> bool {
         let keys = &self.denominations;
         keys.len() == DENOMINATIONS && keys.iter().all(|keys| keys.shares.len() == guardians)
+    }
+
+    /// Whether each of its keys is a valid point.
+    pub fn has_only_keys(&self) -> bool {
+        let n = self.denominations.first().map_or(0, |it| it.shares.len());
+        Keyset::decode(self, NoteFee::default(), n).is_some()
     }
 
     /// The keyset's name.

@@ -5,15 +5,23 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use crate::{Denomination, FederationError, Keyset, KeysetId, KeysetSpec, NoteFee};
+use crate::{
+    Denomination, FederationError, Keyset, KeysetId, KeysetSpec, NoteFee, roster::RosterIndex,
+};
 
 /// Oldest first. It only grows, so readers take no lock and may keep their references.
 #[derive(Clone, Default)]
-pub(crate) struct Keysets(boxcar::Vec<Entry>);
+pub(crate) struct Keysets {
+    made: boxcar::Vec<Entry>,
+    /// The same keys with other share keys, for each roster that has added or removed a guardian.
+    reshared: boxcar::Vec<(KeysetId, Entry)>,
+}
 
 #[derive(Clone)]
 struct Entry {
     keyset: Arc<Keyset>,
+    /// Its share keys are for the rosters that this one has sized.
+    sized_by: RosterIndex,
     /// Set if a signed restart has lost the amendment that announced it.
     lost: OnceLock<()>,
 }
@@ -53,13 +61,36 @@ impl Keysets {
     }
 
     /// Only one thread may add at a time.
-    pub fn add(&self, spec: &KeysetSpec, fee: NoteFee, n: usize) -> Result<(), FederationError> {
+    pub fn add(
+        &self,
+        spec: &KeysetSpec,
+        fee: NoteFee,
+        (sized_by, n): (RosterIndex, usize),
+    ) -> Result<(), FederationError> {
         let keyset = Arc::new(self.check(spec, fee, n)?);
-        self.0.push(Entry { keyset, lost: OnceLock::new() });
+        self.made.push(Entry { keyset, sized_by, lost: OnceLock::new() });
         Ok(())
     }
 
+    /// Takes the share keys of `spec` for the keyset `id`, if they are points.
+    pub fn reshare(&self, id: KeysetId, spec: &KeysetSpec, (sized_by, n): (RosterIndex, usize)) {
+        if self.shared(id, sized_by).is_none_or(|it| it.id() != spec.id())
+            && let Some(keyset) = Keyset::decode(spec, NoteFee::default(), n)
+        {
+            let keyset = Arc::new(keyset);
+            self.reshared.push((id, Entry { keyset, sized_by, lost: OnceLock::new() }));
+        }
+    }
+
+    /// The share keys of the keyset `id`, for the rosters that this one has sized.
+    pub fn shared(&self, id: KeysetId, sized_by: RosterIndex) -> Option<&Keyset> {
+        let reshared = self.reshared.iter().map(|(_, (id, entry))| (*id, entry));
+        let all = self.entries().map(|it| (it.keyset.id(), it)).chain(reshared);
+        let fitting = all.filter(|(of, it)| (*of, it.sized_by) == (id, sized_by));
+        fitting.last().map(|(_, it)| &*it.keyset)
+    }
+
     fn entries(&self) -> impl Iterator<Item = &Entry> {
-        self.0.iter().map(|(_, entry)| entry)
+        self.made.iter().map(|(_, entry)| entry)
     }
 }

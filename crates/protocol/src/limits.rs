@@ -38,6 +38,17 @@ pub const NOTICE_S_MIN: u32 = 3;
 /// The dealings and public keys that rotations may add to every checkpoint, for ever.
 pub const ROTATIONS_BYTES_MAX: usize = 24 << 20;
 
+/// How much of that the t dealings take that share one keyset among `n` guardians.
+pub fn dealings_bytes(n: usize) -> usize {
+    let t = harbormint_crypto::Committee::of(n).quorum();
+    DENOMINATIONS * t * (96 * t + 32 * n)
+}
+
+/// How much the link takes that has the keyset's public keys.
+pub fn keyset_bytes(n: usize) -> usize {
+    DENOMINATIONS * 96 * (n + 1)
+}
+
 /// Notes that one request may spend.
 pub const INPUTS_MAX: usize = 256;
 

@@ -199,7 +199,7 @@ fn is_bad_share(
         return Some(true);
     }
     let output = outputs.get(index)?;
-    let key = federation.keyset(summary.terms.keyset)?.share_key(output.denomination, guardian);
+    let key = federation.share_key(summary.terms.keyset, output.denomination, guardian)?;
     let blinded = BlindedMessage::decode(&output.blinded)?;
     Some(!key.verify_divided(form.divisor(federation.n()), &blinded, &shares.shares[index]))
 }

@@ -8,19 +8,33 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::{ed25519::PublicKey, tweak::BaseKey};
 
-use crate::{Guardian, GuardianId, Line, Site};
+use crate::{
+    Guardian, GuardianId, Line, Site,
+    limits::{GUARDIANS_MAX, GUARDIANS_MIN},
+};
 
-/// A newcomer, and the seat that it takes.
+/// One change of the roster.
 ///
-/// It is encoded as a list of the seats that are left and a list of newcomers, so that adding and
-/// removing guardians will need no other format. This release reads only lists of one.
+/// Guardians are numbered by their keys. So to add or remove one renumbers those that sort after it,
+/// while a replacement must have a key that sorts into the leaver's seat.
+///
+/// It is encoded as a list of the seats that are left and a list of newcomers, with at most one in each.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Seating {
-    /// The leaver's number, and with it the coordinate of its key shares.
-    pub seat: GuardianId,
-    /// The organization that runs the newcomer.
+pub enum Seating {
+    /// The newcomer takes this seat, and with it the leaver's key shares.
+    Replace(GuardianId, Newcomer),
+    /// The roster grows by one.
+    Add(Newcomer),
+    /// The roster shrinks by the guardian in this seat.
+    Remove(GuardianId),
+}
+
+/// A guardian that is to join.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Newcomer {
+    /// The organization that runs it.
     pub name: Line,
-    /// The consensus engine numbers guardians by their keys, so it must sort into that seat.
+    /// See [`Guardian::identity`].
     pub identity: PublicKey,
     /// Where it is reached.
     pub site: Site,
@@ -45,41 +59,76 @@ pub(crate) struct Roster {
     pub number: u32,
     /// The one before it, and what has changed since.
     pub origin: Option<(RosterIndex, Seating)>,
+    /// The last one up to it that has added or removed a guardian, or else the founders.
+    pub sized_by: RosterIndex,
 }
 
-impl Seating {
-    /// The newcomer, as a roster lists it.
+impl Newcomer {
+    /// As a roster lists it.
     pub fn guardian(&self) -> Guardian {
         self.site.guardian(self.name.to_string(), self.identity)
     }
+}
 
-    /// `roster` with the newcomer in its seat, if its key is sound and sorts there.
-    fn apply(&self, roster: &[Guardian]) -> Option<Vec<Guardian>> {
-        BaseKey::decode(self.identity)?;
+impl Seating {
+    /// The seat that is left, if any.
+    pub fn leaver(&self) -> Option<GuardianId> {
+        if let Self::Replace(seat, _) | Self::Remove(seat) = self { Some(*seat) } else { None }
+    }
+
+    /// Who comes, if anybody.
+    pub fn newcomer(&self) -> Option<&Newcomer> {
+        if let Self::Replace(_, it) | Self::Add(it) = self { Some(it) } else { None }
+    }
+
+    /// Whether the newcomer has this key.
+    pub fn brings(&self, identity: &PublicKey) -> bool {
+        self.newcomer().is_some_and(|it| it.identity == *identity)
+    }
+
+    /// Whether it changes the number of guardians, so that every keyset must be shared anew.
+    pub fn resizes(&self) -> bool {
+        !matches!(self, Self::Replace(..))
+    }
+
+    /// The roster that it makes of `roster`, if it fits that.
+    pub fn apply(&self, roster: &[Guardian]) -> Option<Vec<Guardian>> {
         let mut next = roster.to_vec();
-        *next.get_mut(self.seat.index())? = self.guardian();
-        next.is_sorted_by(|a, b| a.identity < b.identity).then_some(next)
+        if let Some(seat) = self.leaver() {
+            (seat.index() < next.len()).then(|| next.remove(seat.index()))?;
+        }
+        if let Some(newcomer) = self.newcomer() {
+            BaseKey::decode(newcomer.identity)?;
+            let seat = next.binary_search_by_key(&newcomer.identity, |it| it.identity).err()?;
+            self.leaver().is_none_or(|left| left.index() == seat).then_some(())?;
+            next.insert(seat, newcomer.guardian());
+        }
+        (GUARDIANS_MIN..=GUARDIANS_MAX).contains(&next.len()).then_some(next)
     }
 }
 
 impl BorshSerialize for Seating {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { seat, name, identity, site } = self;
-        (&[seat][..], &[(name, identity, site)][..]).serialize(writer)
+        (self.leaver().as_slice(), self.newcomer().as_slice()).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Seating {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (seat, (name, identity, site)) = (read_list_of_one(reader)?, read_list_of_one(reader)?);
-        Ok(Self { seat, name, identity, site })
+        match (read_at_most_one(reader)?, read_at_most_one(reader)?) {
+            (Some(seat), Some(newcomer)) => Ok(Self::Replace(seat, newcomer)),
+            (None, Some(newcomer)) => Ok(Self::Add(newcomer)),
+            (Some(seat), None) => Ok(Self::Remove(seat)),
+            (None, None) => Err(io::Error::new(io::ErrorKind::InvalidData, "it changes no seat")),
+        }
     }
 }
 
-fn read_list_of_one<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<T> {
+fn read_at_most_one<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Option<T>> {
     match u32::deserialize_reader(reader)? {
-        1 => T::deserialize_reader(reader),
-        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "the roster changes its size")),
+        0 => Ok(None),
+        1 => T::deserialize_reader(reader).map(Some),
+        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it changes more than one seat")),
     }
 }
 
@@ -93,7 +142,8 @@ impl Site {
 
 impl Rosters {
     pub fn new(founders: &[Guardian]) -> Self {
-        let first = Roster { guardians: founders.to_vec(), number: 0, origin: None };
+        let guardians = founders.to_vec();
+        let first = Roster { guardians, number: 0, origin: None, sized_by: FOUNDERS };
         Self { all: boxcar::Vec::from_iter([first]), adding: Mutex::default() }
     }
 
@@ -118,7 +168,7 @@ impl Rosters {
     /// The guardians that `seating` would leave. No key comes back, so a key names one stay in a seat.
     pub fn preview(&self, before: RosterIndex, seating: &Seating) -> Option<Vec<Guardian>> {
         let mut holders = self.back_from(before).flat_map(|it| &self.get(it).guardians);
-        holders.all(|it| it.identity != seating.identity).then_some(())?;
+        holders.all(|it| !seating.brings(&it.identity)).then_some(())?;
         seating.apply(&self.get(before).guardians)
     }
 
@@ -132,6 +182,11 @@ impl Rosters {
                 guardians: self.preview(before, seating)?,
                 number: self.get(before).number + 1,
                 origin: Some((before, seating.clone())),
+                sized_by: if seating.resizes() {
+                    self.all.count()
+                } else {
+                    self.get(before).sized_by
+                },
             }))
         })
     }

@@ -27,7 +27,7 @@ impl ShownReceipt {
     pub fn verify(&self, federation: &Federation) -> bool {
         self.signers(federation).is_some_and(|then| {
             let seats = self.receipt.attestations.iter().map(Attestation::guardian);
-            let seated = seats.filter(|it| then.guardian(*it) == federation.guardian(*it));
+            let seated = seats.filter_map(|it| federation.find(&then.guardian(it)?.identity));
             federation.committee().includes_honest(seated.count())
         })
     }

@@ -75,6 +75,11 @@ impl ReserveCursor {
         }
     }
 
+    /// Forgets all reports, since a guardian has been added or removed. The keeper's word stays.
+    pub fn resize(&mut self, guardians: usize, quorum: usize) {
+        (self.guardians, self.quorum) = (vec![Reported::default(); guardians], quorum);
+    }
+
     /// Takes in a report of the guardian with this index.
     pub fn hear(&mut self, guardian: usize, Comparison { era, pinned }: Comparison) {
         let reported = &mut self.guardians[guardian];

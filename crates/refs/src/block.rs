@@ -32,6 +32,13 @@ impl Frontier {
         Self { height, digest: hash("harbormint ordering origin", &(seed, height, &tips)), tips }
     }
 
+    /// The same block, to be followed by those of so many `guardians`. A further lane begins empty.
+    #[must_use]
+    pub fn for_roster_of(mut self, guardians: usize) -> Self {
+        self.tips.resize(guardians, Tip::default());
+        self
+    }
+
     /// Names the block.
     pub fn block(&self) -> BlockRef {
         BlockRef { height: self.height, digest: self.digest }

@@ -129,7 +129,7 @@ impl Book {
         };
         let before = federation.roster_number();
         if federation.enter(eras) && federation.roster_number() != before {
-            *endorsements = Endorsements::new(federation);
+            *endorsements = Endorsements::default();
             // The leaver's number must not bind the newcomer.
             self.approvals.entry(mint).and_modify(|all| all.retain(|it| it.verify(federation)));
         }
@@ -175,7 +175,8 @@ impl Book {
                 !self.endorsements(mint).holds(&fact) && self.is_paid(mint, &fact)? == Some(true);
             // Promise 7: fewer than t guardians move nothing.
             all_paid &= was_paid
-                || match self.endorsements(mint).add(fact, attest(), written_off) {
+                || match self.endorsements(mint).add(fact, attest(), (delivery.quorum, written_off))
+                {
                     Some(receipt) => self.pay(mint, receipt, written_off)?,
                     None => false,
                 };
@@ -317,11 +318,7 @@ impl Genuine {
 
 impl Mint {
     fn new(federation: Federation) -> Self {
-        Self {
-            endorsements: Endorsements::new(&federation),
-            federation,
-            turnover: Turnover::default(),
-        }
+        Self { endorsements: Endorsements::default(), federation, turnover: Turnover::default() }
     }
 }
 

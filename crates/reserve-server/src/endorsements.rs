@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 
 use harbormint_protocol::{
-    Acceptance, Attestation, Bulletin, Federation, OpenBulletin, Position, Receipt, RequestId,
+    Acceptance, Attestation, Bulletin, Federation, GuardianId, OpenBulletin, Position, Receipt,
+    RequestId,
 };
 use harbormint_reserve::{
     Rejection,
@@ -18,18 +19,22 @@ pub(crate) struct Delivery {
     bulletins: Vec<OpenBulletin>,
     /// The number of the roster that has signed them.
     pub roster: u32,
+    /// That roster's t.
+    pub quorum: usize,
 }
 
 /// One mint's unpaid redemptions. Each guardian has a pile of its own, and can fill no other.
+#[derive(Default)]
 pub(crate) struct Endorsements {
-    piles: Vec<BTreeMap<Key, (Acceptance, Attestation)>>,
-    quorum: usize,
+    piles: BTreeMap<GuardianId, BTreeMap<Key, (Acceptance, Attestation)>>,
 }
 
 type Key = (Position, RequestId);
 
 impl Delivery {
     pub fn open(federation: &Federation, bulletins: Vec<Bulletin>) -> Result<Self, Rejection> {
+        // The roster may change meanwhile.
+        let federation = &federation.under_each_roster().next().ok_or(Rejection::UnknownMint)?;
         let statements = bulletins.iter().flat_map(|bulletin| &bulletin.statements);
         if bulletins.len() > DELIVERY_BULLETINS_MAX
             || statements.clone().count() > DELIVERY_PAYOUTS_MAX
@@ -37,11 +42,11 @@ impl Delivery {
         {
             return Err(Rejection::Malformed);
         }
-        let roster = federation.roster_number();
+        let (roster, quorum) = (federation.roster_number(), federation.t());
         let opened = bulletins.into_iter().map(|bulletin| bulletin.open(federation));
         opened
             .collect::<Option<_>>()
-            .map(|bulletins| Self { bulletins, roster })
+            .map(|bulletins| Self { bulletins, roster, quorum })
             .ok_or(Rejection::BadSignature)
     }
 
@@ -56,49 +61,46 @@ impl Delivery {
 }
 
 impl Endorsements {
-    pub fn new(federation: &Federation) -> Self {
-        Self { piles: vec![BTreeMap::new(); federation.n()], quorum: federation.t() }
-    }
-
     /// Whether some guardian's attestation of `fact` is held.
     pub fn holds(&self, fact: &Acceptance) -> bool {
         self.held(fact).next().is_some()
     }
 
-    /// Takes in an attestation that is known to be good, and returns a receipt if t now agree.
+    /// Takes in an attestation that is known to be good, and returns a receipt if a `quorum` now agrees.
     pub fn add(
         &mut self,
         fact: Acceptance,
         attestation: Attestation,
-        written_off: Position,
+        (quorum, written_off): (usize, Position),
     ) -> Option<Receipt> {
         let counts = |it: &&Attestation| stands(&fact, it, written_off);
         if !counts(&&attestation) {
             return None;
         }
-        let guardian = attestation.guardian().index();
-        self.piles[guardian].insert(key(&fact), (fact, attestation));
+        let guardian = attestation.guardian();
+        self.piles.entry(guardian).or_default().insert(key(&fact), (fact, attestation));
         let agreeing = || self.held(&fact).filter(counts);
-        let receipt = (agreeing().count() >= self.quorum)
-            .then(|| Receipt::new(fact, agreeing().take(self.quorum).cloned().collect()));
+        let receipt = (agreeing().count() >= quorum)
+            .then(|| Receipt::new(fact, agreeing().take(quorum).cloned().collect()));
 
         // Dropping the newest makes all honest piles hold the same oldest redemptions, so even a
         // backlog far longer than a pile gets paid, whoever delivers it and in whatever order.
-        if self.piles[guardian].len() > ENDORSEMENTS_PER_GUARDIAN_MAX {
-            self.piles[guardian].pop_last();
+        let pile = self.piles.entry(guardian).or_default();
+        if pile.len() > ENDORSEMENTS_PER_GUARDIAN_MAX {
+            pile.pop_last();
         }
         receipt
     }
 
     /// Makes room once a redemption is paid.
     pub fn remove(&mut self, fact: &Acceptance) {
-        for pile in &mut self.piles {
+        for pile in self.piles.values_mut() {
             pile.remove(&key(fact));
         }
     }
 
     fn held(&self, fact: &Acceptance) -> impl Iterator<Item = &Attestation> {
-        let entries = self.piles.iter().filter_map(|pile| pile.get(&key(fact)));
+        let entries = self.piles.values().filter_map(|pile| pile.get(&key(fact)));
         entries.filter_map(move |(attested, attestation)| (attested == fact).then_some(attestation))
     }
 }

@@ -55,7 +55,8 @@ pub(crate) struct FreshnessSources {
 
 struct Reports {
     cursor: ReserveCursor,
-    quorum: usize,
+    /// The mint at the size that the reports are of.
+    federation: Federation,
     /// When each guardian last showed that the reserve has all its amendments.
     has_links_at: BTreeMap<GuardianId, Instant>,
     /// The generation of each guardian's last pin that the journal extends.
@@ -91,9 +92,10 @@ impl FreshnessSources {
     /// The `named` mint is the witness, or else the first of `mints`.
     pub fn new(mints: &[Federation], named: Option<FederationId>) -> io::Result<Self> {
         let reports = |mint: &Federation| {
-            let (cursor, quorum) = (ReserveCursor::new(mint.n(), mint.t()), mint.t());
+            let (cursor, federation) =
+                (ReserveCursor::new(mint.n(), mint.t()), mint.at_this_size());
             let (has_links_at, generations) = Default::default();
-            (mint.id(), Reports { cursor, quorum, has_links_at, generations })
+            (mint.id(), Reports { cursor, federation, has_links_at, generations })
         };
         let witness = named.or(mints.first().map(Federation::id));
         let mints = BTreeMap::from_iter(
@@ -156,14 +158,15 @@ impl Reports {
     /// Any t guardians include an honest one that has either pinned a lost movement, or seen the adoption.
     fn lineage(&self, run: Nonce) -> Option<Lineage> {
         let all = || self.generations.values();
-        let agreed = all().find(|one| all().filter(|it| it == one).count() >= self.quorum);
+        let agreed = all().find(|one| all().filter(|it| it == one).count() >= self.federation.t());
         let is_alone = self.cursor.standing() == reserve_cursor::Standing::Alone;
         agreed.copied().map(Lineage::Pinned).or(is_alone.then_some(Lineage::Alone(run)))
     }
 
     /// `amend` waits as long as the lease, if it cannot tell the reserve of a wind-down.
     fn has_links(&self) -> bool {
-        self.has_links_at.values().filter(|it| it.elapsed() < DEPOSIT_LEASE).count() >= self.quorum
+        self.has_links_at.values().filter(|it| it.elapsed() < DEPOSIT_LEASE).count()
+            >= self.federation.t()
     }
 }
 
@@ -237,7 +240,8 @@ impl Desk {
     /// Takes in the report that came with a row from `source`. The row's answer does not wait for that.
     pub fn hear_cursor(self: &Arc<Self>, mint: FederationId, report: CursorReport, source: Source) {
         let CursorReport { guardian, cursor, .. } = report;
-        if cursor.run != self.run || !self.federation(mint).is_ok_and(|it| report.verify(it)) {
+        let Ok(signers) = self.federation(mint).map(Federation::at_this_size) else { return };
+        if cursor.run != self.run || !report.verify(&signers) {
             return;
         }
         // Anybody can send a report again within a run, which must not renew the lease on deposits.
@@ -249,6 +253,13 @@ impl Desk {
             let compared = desk.work(move |book| book.compare(mint, &cursor), ()).await;
             let Ok((comparison, has_links)) = compared else { return };
             desk.witnesses.change(mint, |reports| {
+                if signers.is_outgrown() {
+                    return;
+                } else if reports.federation.statement_domain() != signers.statement_domain() {
+                    reports.cursor.resize(signers.n(), signers.t());
+                    (reports.has_links_at, reports.generations) = Default::default();
+                    reports.federation = signers;
+                }
                 reports.cursor.hear(guardian.index(), comparison);
                 if comparison.era == EraOrder::Same && comparison.pinned.is_some() {
                     reports.generations.insert(guardian, cursor.pin.generation);

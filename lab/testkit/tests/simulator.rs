@@ -163,3 +163,8 @@ fn keys_are_rotated_amid_any_faults() {
 fn guardians_are_replaced_amid_faults() {
     endure(Ordeal::Replacements, 0..4, "a guardian was replaced");
 }
+
+#[test]
+fn guardians_are_added_and_removed_amid_faults() {
+    endure(Ordeal::Resizings, 0..4, "a guardian was removed");
+}

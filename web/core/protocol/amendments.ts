@@ -1,10 +1,16 @@
 // The chain of changes that a mint's operators have signed. See `docs/amendments.md`.
 
 import { believe } from "../errors.ts";
-import { CHANGES_MAX, LINE_BYTES_MAX, NOTICE_S_MIN } from "../limits.ts";
+import {
+  CHANGES_MAX,
+  GUARDIANS_MAX,
+  GUARDIANS_MIN,
+  LINE_BYTES_MAX,
+  NOTICE_S_MIN,
+} from "../limits.ts";
 import { bytes32, list, oneOf, option, string, struct, u32, u8, where } from "./borsh.ts";
 import type { Hex, Value } from "./borsh.ts";
-import type { Federation } from "./federation.ts";
+import { reseated, type Federation, type Holder } from "./federation.ts";
 import { Keyset, KeysetId, NoteFee } from "./keysets.ts";
 import { hash, isSigned, Signature } from "./signing.ts";
 import { Payout } from "./statements.ts";
@@ -20,10 +26,10 @@ const RotationTerms = struct({
   noticeS: where(u32, (it) => it >= NOTICE_S_MIN),
   overlapS: u32,
 });
-/** The lists could hold more, but a roster keeps its size so far. */
+/** It replaces, adds or removes one guardian. */
 const Seating = where(
   struct({ seats: list(u8), newcomers: list(struct({ name: Line, identity: bytes32, ...Site })) }),
-  ({ seats, newcomers }) => seats.length === 1 && newcomers.length === 1,
+  ({ seats, newcomers }) => Math.max(seats.length, newcomers.length) === 1,
 );
 const Change = oneOf({
   moveGuardian: struct({ guardian: u8, ...Site }),
@@ -37,8 +43,9 @@ const Change = oneOf({
   retireBefore: KeysetId,
   payFees: where(Payout, ({ amount }) => amount > 0n),
   replaceReserve: struct({ identity: bytes32, url: Line }),
-  replaceGuardian: struct({ seating: Seating, terms: RotationTerms }),
+  changeRoster: struct({ seating: Seating, terms: RotationTerms }),
   seatGuardian: Seating,
+  reshareKeyset: struct({ id: KeysetId, keys: Keyset }),
 });
 const Amendment = struct({
   previous: bytes32,
@@ -75,9 +82,9 @@ export function endorsed(mint: Federation, amendment: Amendment): Hex {
 
 /** Throws unless the link comes next after the first `count` of the chain. */
 export function verifyLink(mint: Federation, count: number, link: Link): void {
-  const [{ amendment, endorsements }, guardians] = [link, mint.rosters(count).at(-1)!];
+  const [{ amendment, endorsements }, { guardians, t }] = [link, mint.rosters(count).at(-1)!];
   believe(amendment.previous === idAfter(mint, count), "it is of another chain");
-  believe(endorsements.length >= mint.t, "too few have endorsed it");
+  believe(endorsements.length >= t, "too few have endorsed it");
   const digest = endorsed(mint, amendment);
   for (const [i, { guardian, signature }] of endorsements.entries()) {
     const key = guardians[guardian]?.identity;
@@ -96,17 +103,21 @@ export function verifyLink(mint: Federation, count: number, link: Link): void {
       believe(isAlone && mint.keysets.areNew(value.keyset), "it repeats a key");
     if (kind === "activateKeyset" || kind === "retireBefore")
       believe(isAlone && mint.keysets.has(value), "its keyset is unknown");
+    if (kind === "reshareKeyset")
+      believe(isAlone && mint.keysets.has(value.id), "its keyset is unknown");
     if (kind === "seatGuardian") believe(isAlone && fits(mint, value), "its newcomer has no seat");
   }
 }
 
-/** The newcomer's key must be new, and sort into its seat. */
-function fits(mint: Federation, { seats, newcomers }: Value<typeof Seating>): boolean {
-  const [seat, { identity }, { guardians }] = [seats[0]!, newcomers[0]!, mint];
+/** A newcomer's key must be new, and sort into the leaver's seat if there is one. */
+function fits(mint: Federation, seating: Value<typeof Seating>): boolean {
+  const [{ seats, newcomers }, next] = [seating, reseated<Holder>(mint.guardians, seating)];
+  const former = mint.rosters().flatMap(({ guardians }) => guardians.map((it) => it.identity));
   return (
-    seat < mint.n &&
-    guardians.every((it, i) => i === seat || it.identity < identity === i < seat) &&
-    mint.rosters().every((roster) => roster.every((it) => it.identity !== identity))
+    next.length >= GUARDIANS_MIN &&
+    next.length <= GUARDIANS_MAX &&
+    seats.every((seat) => seat < mint.n && newcomers.every((it) => next[seat] === it)) &&
+    newcomers.every(({ identity }) => !former.includes(identity))
   );
 }
 
@@ -147,12 +158,13 @@ export function hasFollowed(mint: Federation, { amendment }: Link): boolean {
 }
 
 export function amended({ charter }: Federation, invited: string[], chain: Amendment[]): Amended {
-  const guardians = charter.guardians.map(({ url }) => url);
+  let seated: Holder[] = [...charter.guardians];
   const { url: reserve, identity: reserveIdentity } = charter.reserve;
-  const now: Amended = { gateways: [...invited], guardians, reserve, reserveIdentity };
+  const now: Amended = { gateways: [...invited], guardians: [], reserve, reserveIdentity };
   for (const { kind, value } of chain.flatMap(({ changes }) => changes)) {
-    if (kind === "moveGuardian") guardians[value.guardian] = value.url;
-    else if (kind === "seatGuardian") guardians[value.seats[0]!] = value.newcomers[0]!.url;
+    if (kind === "moveGuardian")
+      seated[value.guardian] = { ...seated[value.guardian]!, url: value.url };
+    else if (kind === "seatGuardian") seated = reseated<Holder>(seated, value);
     else if (kind === "moveReserve") now.reserve = value;
     else if (kind === "replaceReserve")
       [now.reserveIdentity, now.reserve] = [value.identity, value.url];
@@ -163,7 +175,7 @@ export function amended({ charter }: Federation, invited: string[], chain: Amend
       else if (others.length === now.gateways.length) now.gateways.push(value);
     }
   }
-  return now;
+  return { ...now, guardians: seated.map(({ url }) => url) };
 }
 
 export const idAfter = (mint: Federation, count: number) => mint.chain[count - 1]?.id ?? mint.id;

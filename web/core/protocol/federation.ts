@@ -55,7 +55,21 @@ export type FederationFile = Value<typeof FederationFile>;
 export type Holder = Pick<Value<typeof Guardian>, "name" | "identity" | "url">;
 
 /** What it takes to check the guardians' statements. It is plain data. */
-export type Roster = Pick<Federation, "id" | "guardians" | "n" | "f" | "t">;
+export type Roster = Pick<Federation, "domain" | "guardians" | "n" | "f" | "t">;
+
+/** The list of guardians after a seating. They are in the order of their keys. */
+export function reseated<T extends { identity: Hex }>(
+  guardians: T[],
+  { seats, newcomers }: { seats: number[]; newcomers: T[] },
+): T[] {
+  const stayers = guardians.filter((_, seat) => !seats.includes(seat));
+  return [...stayers, ...newcomers].sort((a, b) => (a.identity < b.identity ? -1 : 1));
+}
+
+function rosterOf(guardians: Holder[], domain: Hex): Roster {
+  const [n, f] = [guardians.length, Math.floor((guardians.length - 1) / 3)];
+  return { domain, guardians, n, f, t: n - f };
+}
 
 /** The JSON that is served. After a move it also has the guardians as they were. */
 const Served: Pick<
@@ -98,9 +112,6 @@ export class Federation {
   readonly chain: { id: Hex; link: Link }[] = [];
   /** The purse's `chainCuts` when `chain` was last taken from it. */
   chainCuts = 0;
-  readonly n: number;
-  readonly f: number;
-  readonly t: number;
 
   constructor(readonly file: FederationFile) {
     const { charter, keysets } = file;
@@ -117,9 +128,6 @@ export class Federation {
       omittable(Unit).write(charter.unit),
     );
     this.forgetLinks();
-    this.n = charter.guardians.length;
-    this.f = Math.floor((this.n - 1) / 3);
-    this.t = this.n - this.f;
   }
 
   /** Goes back to the file alone. */
@@ -131,22 +139,47 @@ export class Federation {
   }
 
   /** The founders, and then the guardians after each seating among the first `count` links. */
-  rosters(count = this.chain.length): Holder[][] {
-    const all: Holder[][] = [this.charter.guardians];
+  rosters(count = this.chain.length): Roster[] {
+    const all = [rosterOf(this.charter.guardians, this.id)];
     const changes = this.chain.slice(0, count).flatMap(({ link }) => link.amendment.changes);
-    for (const { kind, value } of changes)
-      if (kind === "seatGuardian") all.push(all.at(-1)!.with(value.seats[0]!, value.newcomers[0]!));
+    for (const { kind, value } of changes) {
+      if (kind !== "seatGuardian") continue;
+      const [{ guardians, domain }, isSameSize] = [
+        all.at(-1)!,
+        value.seats.length === value.newcomers.length,
+      ];
+      const next = isSameSize
+        ? domain
+        : hash("resized", bytes32.write(this.id), u32.write(all.length));
+      all.push(rosterOf(reseated<Holder>(guardians, value), next));
+    }
     return all;
   }
 
   /** Those whose word counts now, with the addresses at which they took their seats. */
   get guardians(): Holder[] {
-    return this.rosters().at(-1)!;
+    return this.roster.guardians;
+  }
+
+  /** What they sign their statements under: the id, until a guardian is added or removed. */
+  get domain(): Hex {
+    return this.roster.domain;
+  }
+
+  get n(): number {
+    return this.roster.n;
+  }
+
+  get f(): number {
+    return this.roster.f;
+  }
+
+  get t(): number {
+    return this.roster.t;
   }
 
   get roster(): Roster {
-    const { id, guardians, n, f, t } = this;
-    return { id, guardians, n, f, t };
+    return this.rosters().at(-1)!;
   }
 
   /** What each new note costs now. */

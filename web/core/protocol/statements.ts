@@ -18,7 +18,7 @@ import {
   where,
 } from "./borsh.ts";
 import type { Codec, Hex, Value } from "./borsh.ts";
-import type { Federation, Holder, Roster } from "./federation.ts";
+import type { Federation, Roster } from "./federation.ts";
 import { KeysetId } from "./keysets.ts";
 import { Denomination, G1 } from "./notes.ts";
 import { hash, isSigned, Signature } from "./signing.ts";
@@ -104,16 +104,16 @@ export function verifyDeposit(mint: Roster, attested: AttestedDeposit, deposit: 
 export function signersOf(mint: Federation, { fact, attestations }: Receipt): string[] {
   const [statement, rosters] = [{ kind: "accepted", value: fact } as const, mint.rosters()];
   return attestations.flatMap((attestation) => {
-    const hasSigned = (guardians: Holder[]) =>
-      rosters.length === 1 || isAttested({ ...mint.roster, guardians }, { statement, attestation });
-    return rosters.findLast(hasSigned)?.[attestation.header.guardian]?.name ?? [];
+    const hasSigned = (roster: Roster) =>
+      rosters.length === 1 || isAttested(roster, { statement, attestation });
+    return rosters.findLast(hasSigned)?.guardians[attestation.header.guardian]?.name ?? [];
   });
 }
 
 export function isAttested(mint: Roster, { statement, attestation }: Attested): boolean {
   const { header, path, signature } = attestation;
   const root = path.reduce(parent, hash("leaf", Statement.write(statement)));
-  const digest = hash("bulletin", hexToBytes(mint.id), Header.write(header), hexToBytes(root));
+  const digest = hash("bulletin", hexToBytes(mint.domain), Header.write(header), hexToBytes(root));
   const guardian = mint.guardians[header.guardian];
   return guardian !== undefined && isSigned(guardian.identity, digest, signature);
 }

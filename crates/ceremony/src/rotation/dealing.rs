@@ -2,35 +2,47 @@
 //!
 //! A polynomial is given by its values at 0 to t−1. Its values at the other seats then take only
 //! additions, and any t values are a polynomial of the right degree.
+//!
+//! New keys are the sum of t dealings. In a resharing each dealer's secret is its own share, and the
+//! sum has their Lagrange weights, so the key stays (Desmedt and Jajodia, "Redistributing Secret
+//! Shares to New Access Structures and Its Applications", 1997).
 
-use std::{array, sync::Arc};
+use std::{array, iter::once, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{Copying, DecodeExt, EncodeFixed};
 use commonware_cryptography::bls12381::primitives::group::{G2, Scalar};
-use commonware_math::algebra::{Additive, CryptoGroup, Random};
+use commonware_math::algebra::{Additive, CryptoGroup, Random, Ring};
 use harbormint_crypto::{
+    Committee,
     agreement::{Disclosure, SharedSecret},
     bls::{EncodedKey, SecretKey},
     ed25519::SigningKey,
 };
 use harbormint_protocol::{
-    Dealing, DealingBody, DenominationKeys, Digest, Federation, GuardianId, KeysetSpec, Suite,
-    encode, hash, limits::DENOMINATIONS,
+    Dealing, DealingBody, Denomination, DenominationKeys, Digest, Federation, GuardianId,
+    KeysetSpec, Resharing, Suite, encode, hash, limits::DENOMINATIONS,
 };
 use rand_core::CryptoRng;
 
-use super::sealed::{Scalars, scalar};
+use super::{
+    repair::weight,
+    sealed::{Scalars, scalar},
+};
 
 /// The public part of a dealing whose proof holds: for each denomination, the points at 0 to n.
-pub struct Commitments(Vec<Vec<G2>>);
+pub struct Commitments {
+    points: Vec<Vec<G2>>,
+    /// The dealer, if it is of a resharing.
+    resharer: Option<GuardianId>,
+}
 
 /// Proof that a dealer has cheated.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FalseDealing {
     /// What it signed.
     pub dealing: Arc<Dealing>,
-    /// The guardian that got false shares, unless the public part is false.
+    /// The recipient that got false shares, unless the public part is false.
     pub complaint: Option<(GuardianId, Disclosure)>,
 }
 
@@ -38,12 +50,36 @@ pub struct FalseDealing {
 pub fn deal(
     federation: &Federation,
     attempt: Digest,
-    (dealer, identity): (GuardianId, &SigningKey),
+    dealer: (GuardianId, &SigningKey),
     rng: &mut impl CryptoRng,
 ) -> Option<Dealing> {
-    let (t, n) = (federation.t(), federation.n());
-    let polynomial = |_| extend((0..t).map(|_| Scalar::random(&mut *rng)).collect(), n + 1);
-    let values: [Vec<Scalar>; DENOMINATIONS] = array::from_fn(polynomial);
+    let secrets = Scalars(array::from_fn(|_| Scalar::random(&mut *rng)));
+    share(federation, attempt, dealer, (secrets, None), rng)
+}
+
+/// Shares the dealer's own `shares` of a keyset among the next roster.
+pub fn reshare(
+    federation: &Federation,
+    attempt: Digest,
+    dealer: (GuardianId, &SigningKey),
+    (shares, resharing): (&[SecretKey], &Resharing),
+    rng: &mut impl CryptoRng,
+) -> Option<Dealing> {
+    share(federation, attempt, dealer, (Scalars::of(shares)?, Some(resharing.clone())), rng)
+}
+
+fn share(
+    federation: &Federation,
+    attempt: Digest,
+    (dealer, identity): (GuardianId, &SigningKey),
+    (secrets, reshares): (Scalars, Option<Resharing>),
+    rng: &mut impl CryptoRng,
+) -> Option<Dealing> {
+    let recipients = Resharing::recipients(&reshares, federation);
+    let (n, t) = (recipients.len(), Committee::of(recipients.len()).quorum());
+    let values = secrets.0.map(|secret| {
+        extend(once(secret).chain((1..t).map(|_| Scalar::random(&mut *rng))).collect(), n + 1)
+    });
     let commitments = Vec::from_iter(values.iter().flat_map(|it| &it[..t]).map(commit));
 
     let nonce = Scalar::random(&mut *rng);
@@ -52,15 +88,16 @@ pub fn deal(
     let proof = (commit(&nonce), (weighed + &nonce).encode_fixed());
 
     let ephemeral = SigningKey::random(rng);
-    let seal = |to: GuardianId| {
-        let secret = SharedSecret::new(&ephemeral, &federation.guardian(to)?.identity)?;
+    let seal = |(to, key): (GuardianId, _)| {
+        let secret = SharedSecret::new(&ephemeral, key)?;
         let shares = Scalars(values.each_ref().map(|it| it[to.index() + 1].clone()));
         Some(shares.seal(&pad(&secret, attempt, dealer, to)))
     };
-    let shares = federation.guardian_ids().map(seal).collect::<Option<_>>()?;
+    let shares = (0..).map(GuardianId).zip(&recipients).map(seal).collect::<Option<_>>()?;
     let body = DealingBody {
         attempt,
         roster: federation.roster_number(),
+        reshares,
         dealer,
         commitments,
         proof,
@@ -76,17 +113,27 @@ pub fn open(
     dealings: &[Arc<Dealing>],
     (me, identity): (GuardianId, &SigningKey),
 ) -> Option<Vec<SecretKey>> {
+    let dealers = Vec::from_iter(dealings.iter().map(|it| it.body.dealer));
     let add = |sum: Scalars, dealing: &Arc<Dealing>| {
-        let secret = SharedSecret::new(identity, &dealing.body.ephemeral)?;
-        Some(sum.plus(&unseal(&dealing.body, me, &secret)?))
+        let DealingBody { reshares, dealer, ephemeral, .. } = &dealing.body;
+        let shares = unseal(&dealing.body, me, &SharedSecret::new(identity, ephemeral)?)?;
+        let weight = reshares.as_ref().map_or(Scalar::one(), |_| weight(*dealer, &dealers, None));
+        Some(sum.plus(&shares.times(&weight)))
     };
     dealings.iter().try_fold(Scalars::zero(), add)?.into_keys()
 }
 
-/// The public keys that dealings for `n` guardians add up to.
-pub fn keyset<'a>(all: impl Iterator<Item = &'a Commitments> + Clone, n: usize) -> KeysetSpec {
+/// The public keys that the dealings of one attempt add up to.
+pub fn keyset<'a>(all: impl Iterator<Item = &'a Commitments> + Clone) -> KeysetSpec {
+    let dealers = Vec::from_iter(all.clone().filter_map(|it| it.resharer));
+    let weighed = |it: &'a Commitments| (it, it.resharer.map(|it| weight(it, &dealers, None)));
+    let all = Vec::from_iter(all.map(weighed));
+    let n = all.first().map_or(0, |(it, _)| it.points[0].len() - 1);
     let sum = |key: usize, at: usize| {
-        EncodedKey(all.clone().fold(G2::zero(), |sum, it| sum + &it.0[key][at]).encode_fixed())
+        let terms = all.iter().map(|(it, weight)| {
+            weight.iter().fold(it.points[key][at], |point, weight| point * weight)
+        });
+        EncodedKey(terms.fold(G2::zero(), |sum, it| sum + &it).encode_fixed())
     };
     let keys = |key| DenominationKeys {
         mint: sum(key, 0),
@@ -101,22 +148,32 @@ impl Commitments {
     /// Without the proof, the last dealer could choose the sum. One covers all denominations, by
     /// powers of its challenge (Gennaro et al., "Batching Schnorr Identification Scheme", 2004).
     pub fn of(dealing: &Dealing, federation: &Federation) -> Option<Self> {
-        let DealingBody { attempt, dealer, commitments, proof: (nonce, response), .. } =
+        let DealingBody { attempt, dealer, reshares, commitments, proof, shares, .. } =
             &dealing.body;
+        let (n, (nonce, response)) = (shares.len(), proof);
+        let polynomials = commitments.chunks(Committee::of(n).quorum());
+        if let Some(Resharing { keyset, .. }) = reshares {
+            let own = |it| federation.share_key(*keyset, it, *dealer).map(|key| key.encode());
+            Denomination::all()
+                .map(own)
+                .eq(polynomials.clone().map(|it| Some(it[0])))
+                .then_some(())?;
+        }
         let polynomial = |keys: &[EncodedKey]| {
-            Some(extend(keys.iter().map(point).collect::<Option<_>>()?, federation.n() + 1))
+            Some(extend(keys.iter().map(point).collect::<Option<_>>()?, n + 1))
         };
-        let points: Vec<_> =
-            commitments.chunks(federation.t()).map(polynomial).collect::<Option<_>>()?;
+        let points: Vec<_> = polynomials.map(polynomial).collect::<Option<_>>()?;
         let challenge = challenge(*attempt, *dealer, commitments, nonce);
         let weighed = points.iter().fold(G2::zero(), |sum, it| (sum + &it[0]) * &challenge);
-        (G2::generator() * &scalar(response)? == weighed + &point(nonce)?).then_some(Self(points))
+        let resharer = reshares.as_ref().map(|_| *dealer);
+        (G2::generator() * &scalar(response)? == weighed + &point(nonce)?)
+            .then_some(Self { points, resharer })
     }
 
-    /// Whether `dealing`, whose these are, has true shares for the guardian with this `secret`.
+    /// Whether `dealing`, whose these are, has true shares for the recipient with this `secret`.
     pub fn cover(&self, dealing: &Dealing, guardian: GuardianId, secret: &SharedSecret) -> bool {
         unseal(&dealing.body, guardian, secret).is_some_and(|shares| {
-            let mut pairs = shares.0.iter().zip(&self.0);
+            let mut pairs = shares.0.iter().zip(&self.points);
             pairs.all(|(share, points)| G2::generator() * share == points[guardian.index() + 1])
         })
     }
@@ -127,10 +184,15 @@ impl FalseDealing {
     pub fn culprit(&self, now: &Federation) -> Option<GuardianId> {
         let federation = &now.under_roster(self.dealing.body.roster)?;
         let dealing = Some(&self.dealing).filter(|it| it.verify(federation))?;
+        // Whoever lacks the amendment with the dealer's share keys cannot judge it.
+        if let Some(Resharing { keyset, .. }) = &dealing.body.reshares {
+            federation.share_key(*keyset, Denomination::all().next()?, dealing.body.dealer)?;
+        }
         if let Some(commitments) = Commitments::of(dealing, federation) {
             let (accuser, disclosure) = self.complaint?;
-            let identity = &federation.guardian(accuser)?.identity;
-            let secret = disclosure.open(identity, &dealing.body.ephemeral)?;
+            let recipients = Resharing::recipients(&dealing.body.reshares, federation);
+            let secret =
+                disclosure.open(recipients.get(accuser.index())?, &dealing.body.ephemeral)?;
             (!commitments.cover(dealing, accuser, &secret)).then_some(())?;
         }
         now.find(&federation.guardian(dealing.body.dealer)?.identity)

@@ -14,5 +14,5 @@ mod sealed;
 #[cfg(test)]
 mod tests;
 
-pub use dealing::{Commitments, FalseDealing, deal, keyset, open};
+pub use dealing::{Commitments, FalseDealing, deal, keyset, open, reshare};
 pub use repair::Repair;

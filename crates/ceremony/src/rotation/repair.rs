@@ -40,13 +40,8 @@ impl Repair<'_> {
         let helpers = self.helpers;
         (helpers.len() == self.federation.t() && helpers.is_sorted_by(|a, b| a < b))
             .then_some(())?;
-        let seat = |guardian: GuardianId| Scalar::from_u64(u64::from(guardian.0) + 1);
-        let others = self.helpers.iter().copied().filter(|helper| *helper != me);
-        let weight = others.clone().fold(Scalar::one(), |weight, other| {
-            weight * &(seat(self.asker) - &seat(other)) * &(seat(me) - &seat(other)).inv()
-        });
-        let mut piece = Scalars(Scalars::of(shares)?.0.map(|share| share * &weight));
-        for other in others {
+        let mut piece = Scalars::of(shares)?.times(&weight(me, helpers, Some(self.asker)));
+        for other in helpers.iter().copied().filter(|helper| *helper != me) {
             let mask = self.pad(identity, other)?;
             piece = if me < other { piece.plus(&mask) } else { piece.minus(&mask) };
         }
@@ -72,7 +67,22 @@ impl Repair<'_> {
 
     fn pad_with(&self, identity: &SigningKey, other: &PublicKey) -> Option<Scalars> {
         let secret = SharedSecret::new(identity, other)?;
-        let request = (self.federation.id(), self.keyset, self.asker, self.recipient, self.helpers);
+        // After a change of size the same request hides other shares, so it must have other pads.
+        let domain = self.federation.statement_domain();
+        let request = (domain, self.keyset, self.asker, self.recipient, self.helpers);
         Some(Scalars::pad(&secret, hash("harbormint/1/repair", &request)))
     }
+}
+
+/// The Lagrange weight of `guardian`'s share among those of `all`, in the share of `target` or else the whole key.
+pub(super) fn weight(
+    guardian: GuardianId,
+    all: &[GuardianId],
+    target: Option<GuardianId>,
+) -> Scalar {
+    let seat = |it: Option<GuardianId>| Scalar::from_u64(it.map_or(0, |it| u64::from(it.0) + 1));
+    all.iter().filter(|other| **other != guardian).fold(Scalar::one(), |weight, other| {
+        let other = seat(Some(*other));
+        weight * &(seat(target) - &other) * &(seat(Some(guardian)) - &other).inv()
+    })
 }

@@ -35,6 +35,10 @@ impl Scalars {
         self
     }
 
+    pub fn times(self, factor: &Scalar) -> Self {
+        Self(self.0.map(|it| it * factor))
+    }
+
     pub fn seal(self, pad: &Self) -> SealedShares {
         SealedShares(self.plus(pad).0.map(|it| it.encode_fixed()))
     }

@@ -22,7 +22,7 @@ static DEALINGS: LazyLock<Vec<Arc<Dealing>>> = LazyLock::new(|| {
 
 static SPEC: LazyLock<KeysetSpec> = LazyLock::new(|| {
     let all = DEALINGS.iter().map(|it| Commitments::of(it, &MINT.federation).unwrap());
-    keyset(Vec::from_iter(all).iter(), 7)
+    keyset(Vec::from_iter(all).iter())
 });
 
 fn guardian(id: u8) -> (GuardianId, &'static SigningKey) {

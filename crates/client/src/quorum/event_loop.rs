@@ -14,14 +14,17 @@ use harbormint_protocol::{
 use tokio::sync::{mpsc, watch};
 use tracing::debug;
 
-use super::event::{Call, Event};
+use super::{
+    event::{Call, Event},
+    resize::{Inbox, for_each_size},
+};
 use crate::{
     Config, Conviction, Error, Runtime,
     caller::{Caller, Timeouts, tell_all},
     evidence::{Evidence, Said, eras::Eras, heads::Heads, receipts::Receipts},
     limits::{
-        BACKLOG_DELAY_TOLERATED, CROSS_CHECK_DELAY, EVENTS_PER_TURN_MAX, LINGER, RETRY_AFTER,
-        SWEEP_ALL_MAX, SWEEP_INTERVAL, TURN_GAP, WRITE_QUERIES_MAX,
+        BACK_SOON_TIMEOUT, BACKLOG_DELAY_TOLERATED, CROSS_CHECK_DELAY, EVENTS_PER_TURN_MAX, LINGER,
+        RETRY_AFTER, SWEEP_ALL_MAX, SWEEP_INTERVAL, TURN_GAP, WRITE_QUERIES_MAX,
     },
     metrics::Metrics,
     poll::{self, Polls},
@@ -72,7 +75,7 @@ struct EventLoop<E> {
     metrics: Metrics,
 }
 
-pub fn start(runtime: impl Runtime, config: Config) -> Started {
+pub fn start<E: Runtime>(runtime: E, config: Config) -> Started {
     let (events, inbox) = mpsc::unbounded_channel();
     let (connected, convictions) = (watch::Sender::new(0), watch::Sender::new(Vec::new()));
     let throttle = Arc::new(Mutex::new(Throttle::new(runtime.current())));
@@ -84,7 +87,15 @@ pub fn start(runtime: impl Runtime, config: Config) -> Started {
         convictions: convictions.subscribe(),
         throttle: throttle.clone(),
     };
-    runtime.spawn(move |mut runtime| {
+    let metrics = Metrics::new(&runtime);
+    let own_events = events.clone();
+    let run = move |mut runtime: E, config: Config, inbox: Inbox, has_resized: bool| {
+        let (events, connected, convictions) =
+            (events.clone(), connected.clone(), convictions.clone());
+        let (ready, throttle, metrics) = (ready.clone(), throttle.clone(), metrics.clone());
+        connected.send_replace(0);
+        convictions.send_replace(Vec::new());
+        ready.send_replace(Ready::default());
         let Config {
             federation,
             addresses,
@@ -96,7 +107,10 @@ pub fn start(runtime: impl Runtime, config: Config) -> Started {
             asks_ready,
             tap,
             shown,
+            unverified,
         } = config;
+        // After a change of size, all guardians start again.
+        let awaited_until = has_resized.then(|| runtime.current() + BACK_SOON_TIMEOUT);
         for guardian in federation.guardian_ids() {
             let events = events.clone();
             let link = Link {
@@ -107,6 +121,8 @@ pub fn start(runtime: impl Runtime, config: Config) -> Started {
                 // A new session must take a question about every call, and every proof.
                 queries_max: 2 * calls_max + WRITE_QUERIES_MAX,
                 tap: tap.clone(),
+                unverified: unverified.clone(),
+                awaited_until,
                 // If the event loop has ended, the link is about to.
                 news: Box::new(move |news| _ = events.send(Event::Link(guardian, news))),
                 ready: asks_ready.then(|| ready.clone()),
@@ -115,7 +131,6 @@ pub fn start(runtime: impl Runtime, config: Config) -> Started {
         }
         let (n, t, workers, now) =
             (federation.n(), federation.t(), workers.get(), runtime.current());
-        let metrics = Metrics::new(&runtime);
         let timeouts =
             Timeouts { call: timeout, linger: LINGER, callers_seen: metrics.callers_seen.clone() };
         let requests = Requests::new(Shared {
@@ -148,12 +163,14 @@ pub fn start(runtime: impl Runtime, config: Config) -> Started {
             metrics,
         };
         event_loop.run(inbox)
-    });
+    };
+    runtime.spawn(|runtime| for_each_size(runtime, config, (own_events, inbox), run));
     started
 }
 
 impl<E: Runtime> EventLoop<E> {
-    async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Event>) {
+    /// Gives `inbox` back if a guardian has been added or removed.
+    async fn run(mut self, mut inbox: Inbox) -> Option<Inbox> {
         let mut events = Vec::new();
         loop {
             let receive = inbox.recv_many(&mut events, EVENTS_PER_TURN_MAX);
@@ -164,11 +181,15 @@ impl<E: Runtime> EventLoop<E> {
                 },
                 None => _ = receive.await,
             }
+            if self.federation.is_outgrown() {
+                events.into_iter().for_each(|event| _ = self.events.send(event));
+                return Some(inbox);
+            }
             self.now = self.runtime.current();
             let was_full = events.len() == EVENTS_PER_TURN_MAX;
             for event in events.drain(..) {
                 match event {
-                    Event::Stop => return,
+                    Event::Stop => return None,
                     Event::Call(call) => self.call(call),
                     Event::Link(guardian, news) => self.news(guardian, news),
                     Event::Combined(combinations, lies) => self.combined(combinations, lies),

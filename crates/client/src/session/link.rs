@@ -1,6 +1,11 @@
 //! Keeps a session with one guardian, and turns its frames into statements that can stand alone.
 
-use std::{convert::Infallible, net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    net::Ipv4Addr,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use commonware_macros::select;
 use commonware_runtime::{Sink, Stream};
@@ -13,7 +18,7 @@ use harbormint_transport::{
     fair::{Allowance, Budget},
     session::{self, Receiver, Sender},
 };
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tracing::{debug, warn};
 
 use super::{price, readiness::Ready};
@@ -35,6 +40,9 @@ pub struct Link {
     pub identity: Option<Arc<SigningKey>>,
     pub queries_max: usize,
     pub tap: Option<Tap>,
+    pub unverified: Arc<Notify>,
+    /// Until then it is as if the guardian had said that it will be back soon.
+    pub awaited_until: Option<SystemTime>,
     pub news: Box<dyn Fn(News) + Send + Sync>,
     /// The guardians that say that they are ready, if we ask. Each link keeps its own guardian's part.
     pub ready: Option<watch::Sender<Ready>>,
@@ -106,7 +114,7 @@ impl Link {
         let budget = Budget::start(context.child("unasked"), UNASKED_BUDGET);
         let allowance = budget.allowance(Ipv4Addr::UNSPECIFIED.into());
         let mut delay = REDIAL_DELAY_MIN;
-        let (mut warned, mut awaited_until) = (None, None);
+        let (mut warned, mut awaited_until) = (None, self.awaited_until);
         loop {
             let (mut dialer, bytes_max) = (context.child("dial"), FRAME_BYTES_MAX as u32);
             let identity = self.federation.guardians()[guardian.index()].identity;
@@ -131,7 +139,9 @@ impl Link {
                     let steady_at = context.current() + REDIAL_DELAY_MAX;
                     let (end, is_back_soon) =
                         self.converse(&context, sender, receiver, &unread, &allowance).await;
-                    awaited_until = is_back_soon.then(|| context.current() + BACK_SOON_TIMEOUT);
+                    awaited_until = is_back_soon
+                        .then(|| context.current() + BACK_SOON_TIMEOUT)
+                        .or(self.awaited_until);
                     debug!(%guardian, %end, "session ended");
                     self.report(News::Disconnected);
                     self.set_ready(Notice::Ready(false));
@@ -278,6 +288,9 @@ impl Link {
                 Reply::Bulletin(bulletin) => {
                     let open = bulletin.open(&self.federation);
                     let own = open.filter(|open| open.header().guardian == self.guardian);
+                    if own.is_none() {
+                        self.unverified.notify_one();
+                    }
                     News::Statements(own.ok_or(End::Garbled)?.into_attested(), permit)
                 }
             });

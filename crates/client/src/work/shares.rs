@@ -148,8 +148,9 @@ impl Lies {
         let Some(blinded) = BlindedMessage::decode(&output.blinded) else { return false };
         let before = self.liars;
         for offer in gathered.offers_without(before) {
-            let key = gathered.keyset(federation).share_key(output.denomination, offer.guardian());
-            if !key.verify_divided(Divisor::new(federation.n()), &blinded, &offer.encoded()[index])
+            let (keyset, divisor) = (gathered.summary.terms.keyset, Divisor::new(federation.n()));
+            let key = federation.share_key(keyset, output.denomination, offer.guardian());
+            if key.is_some_and(|it| !it.verify_divided(divisor, &blinded, &offer.encoded()[index]))
             {
                 let (lie, summary) =
                     (offer.said.attested.clone(), Summary::clone(&gathered.summary));

@@ -103,8 +103,12 @@ impl Recorder {
         };
         show(&gauges.quorum, federation.t());
         let folder = setup.folder.clone();
-        let me = federation.listing(&keys.identity.public()).expect("the keys are checked").0;
-        let day = settings.run_folder.join(format!("{}-{me}.day", federation.id()));
+        let identity = keys.identity.public();
+        let (first_seat, _) = federation.listing(&identity).expect("the keys are checked");
+        let last_seat = federation.guardian_ids().last().expect("a roster is not empty");
+        // One that is being added has none yet, and starts again once it has.
+        let me = federation.find(&identity).unwrap_or(first_seat.min(last_seat));
+        let day = settings.run_folder.join(format!("{}-{first_seat}.day", federation.id()));
         Self {
             context,
             federation: federation.clone(),
@@ -147,7 +151,9 @@ impl Recorder {
         for (guardian, harbormint_protocol::StagedVersion { version, .. }) in
             &self.monitor.amendments().programs.staged
         {
-            guardians[guardian.index()].staged = Some(version.to_string());
+            if let Some(peer) = guardians.get_mut(guardian.index()) {
+                peer.staged = Some(version.to_string());
+            }
         }
         for (peer, port) in guardians.iter_mut().zip(closed_ports) {
             peer.closed_port = port.filter(|_| peer.state.is_ready());

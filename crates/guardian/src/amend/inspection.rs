@@ -14,8 +14,8 @@ use super::Keyring;
 pub(super) struct Inspection {
     /// By dealer. `None` if the public part is false.
     commitments: BTreeMap<GuardianId, Option<Commitments>>,
-    /// Against each dealer that has sent this guardian false shares.
-    own_complaints: BTreeMap<GuardianId, Disclosure>,
+    /// By each dealer that has sent this guardian false shares, and its own place among the recipients.
+    own_complaints: BTreeMap<(GuardianId, GuardianId), Disclosure>,
     heard: BTreeSet<(GuardianId, GuardianId)>,
     pub cheats: BTreeSet<GuardianId>,
     /// Those that the caller has not taken yet.
@@ -25,10 +25,10 @@ pub(super) struct Inspection {
 impl Inspection {
     /// Checks the public parts, and this guardian's shares.
     pub fn check_dealings(&mut self, sharing: &Sharing, keyring: &Keyring) {
-        let (me, identity) = keyring.owner();
-        // A newcomer cannot read what was dealt to its seat before.
-        let then = keyring.federation.under_roster(sharing.roster);
-        let Some(then) = &then.filter(|it| it.find(&identity.public()).is_some()) else { return };
+        let (_, identity) = keyring.owner();
+        let Some(then) = &keyring.federation.under_roster(sharing.roster) else { return };
+        // Nothing is dealt to a leaver, and a newcomer cannot read what was dealt to its seat before.
+        let place = sharing.place_of(then, &identity.public());
         for dealing in &sharing.dealings {
             let (dealer, ephemeral) = (dealing.body.dealer, &dealing.body.ephemeral);
             if self.commitments.contains_key(&dealer) {
@@ -37,15 +37,18 @@ impl Inspection {
             // Its batch may have been taken on others' word, and a disclosure must not rest on that.
             let is_signed = dealing.verify(then);
             let public = is_signed.then(|| Commitments::of(dealing, then)).flatten();
-            match public.as_ref().zip(SharedSecret::new(identity, ephemeral)) {
-                Some((public, secret)) if public.cover(dealing, me, &secret) => {}
-                Some(_) => {
+            match (public.as_ref().zip(SharedSecret::new(identity, ephemeral)), place) {
+                (Some(_), None) => {}
+                (Some((public, secret)), Some(me)) if public.cover(dealing, me, &secret) => {}
+                (Some(_), Some(me)) => {
                     let disclosure = Disclosure::new(identity, ephemeral);
-                    self.own_complaints.extend(disclosure.map(|it| (dealer, it)));
+                    self.own_complaints.extend(disclosure.map(|it| ((dealer, me), it)));
                     let complaint = disclosure.map(|it| (me, it));
                     self.convict(FalseDealing { dealing: dealing.clone(), complaint });
                 }
-                None => self.convict(FalseDealing { dealing: dealing.clone(), complaint: None }),
+                (None, _) => {
+                    self.convict(FalseDealing { dealing: dealing.clone(), complaint: None })
+                }
             }
             self.commitments.insert(dealer, public);
         }
@@ -62,15 +65,11 @@ impl Inspection {
         }
     }
 
-    /// The complaints of guardian `me` that the ledger lacks.
-    pub fn complaints(&self, sharing: &Sharing, me: GuardianId) -> Vec<Act> {
+    /// This guardian's complaints that the ledger lacks.
+    pub fn complaints(&self, sharing: &Sharing) -> Vec<Act> {
         let lacking =
-            |(dealer, _): &(&GuardianId, _)| !sharing.complaints.contains_key(&(**dealer, me));
-        self.own_complaints
-            .iter()
-            .filter(lacking)
-            .map(|(it, proof)| Act::Complain(*it, *proof))
-            .collect()
+            self.own_complaints.iter().filter(|it| !sharing.complaints.contains_key(it.0));
+        lacking.map(|((dealer, _), proof)| Act::Complain(*dealer, *proof)).collect()
     }
 
     /// The public parts, once there are `t` and no dealer is known to have cheated.

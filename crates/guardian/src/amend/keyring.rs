@@ -21,7 +21,14 @@ pub(crate) struct Keyring {
 
 impl Keyring {
     pub fn new(federation: Arc<Federation>, me: GuardianId, keys: Arc<GuardianKeys>) -> Self {
-        Self { shares: Mutex::new(keys.shares.clone()), federation, me, keys }
+        // A founder's key file has its shares among as many guardians as there were then.
+        let shares = if federation.has_resized() { [].into() } else { keys.shares.clone() };
+        Self { shares: Mutex::new(shares), federation, me, keys }
+    }
+
+    /// What the workers sign with.
+    pub fn keys(&self) -> Keys {
+        Keys::new(self.federation.clone(), self.shares.lock().clone())
     }
 
     pub fn owner(&self) -> (GuardianId, &SigningKey) {
@@ -46,9 +53,11 @@ impl Keyring {
         if let Some(replacement) =
             amendments.replacements.done.get(&self.me).filter(|_| before == 0)
         {
-            shares.extend(
-                inherit(&self.federation, replacement, &self.keys.identity).unwrap_or_default(),
-            );
+            let inherited = inherit(&self.federation, replacement, &self.keys.identity);
+            let inherited = inherited.into_iter().flatten();
+            // A ledger that is behind may have those of a roster of another size.
+            shares
+                .extend(inherited.filter(|(id, it)| self.federation.are_shares(*id, self.me, it)));
         }
         for (keyset, sharing) in &amendments.rotations.sharings {
             if !shares.contains_key(keyset)
@@ -63,8 +72,7 @@ impl Keyring {
 
     fn open(&self, id: KeysetId, sharing: &Sharing) -> Option<Vec<SecretKey>> {
         let (federation, asker) = (&*self.federation, self.me);
-        let keyset = federation.keyset(id)?;
-        let are_true = |shares: &Vec<SecretKey>| keyset.has_shares(asker, shares);
+        let are_true = |shares: &Vec<SecretKey>| federation.are_shares(id, asker, shares);
         rotation::open(&sharing.dealings, self.owner()).filter(are_true).or_else(|| {
             let asked = sharing.repairs.get(&asker)?;
             let (federation, recipient) =

@@ -20,7 +20,7 @@ use std::{
 
 use commonware_macros::select;
 use harbormint_ledger::{Amendments, Rotations};
-use harbormint_protocol::{AmendmentStep, Ballot, Chain, Endorsement, GuardianId, Petition};
+use harbormint_protocol::{AmendmentStep, Ballot, Chain, Endorsement, GuardianId, Petition, Plea};
 use harbormint_reserve::{Board, LinkReport};
 use rotator::{Due, Rotator};
 use tokio::sync::{mpsc, watch};
@@ -38,7 +38,7 @@ use crate::{
 };
 
 pub(crate) use keyring::Keyring;
-pub use replacement::inherit;
+pub use replacement::{inherit, judge};
 pub(crate) use staging::Staging;
 
 /// Takes this guardian's steps in amendments.
@@ -68,7 +68,7 @@ impl Ballots {
     /// `petition` must be verified.
     pub fn hear(&self, petition: Petition, ledger: &Amendments) {
         let is_wanted = ledger.replacements.current.as_ref().is_some_and(|it| it.wants(&petition));
-        let rank = |it: &Petition| (it.order == petition.order, it.number, it.helpers.is_none());
+        let rank = |it: &Petition| (it.order == petition.order, it.number, it.plea == Plea::Ready);
         self.petition.send_if_modified(|held| {
             let is_news = is_wanted && held.as_ref().is_none_or(|it| rank(it) < rank(&petition));
             is_news.then(|| *held = Some(petition.clone())).is_some()
@@ -150,7 +150,9 @@ async fn take_steps<E: Runtime>(amender: &Amender<E>, steps: Steps) -> Result<In
             due.extend(heard.filter(|it| current.wants(it)).map(AmendmentStep::Petition));
             due.extend(replacement::help(&amender.keyring, current));
             let pledge = AmendmentStep::Pledge(current.order);
-            due.extend(current.wants_pledge(amender.seat.me).then_some(pledge));
+            due.extend(
+                current.wants_pledge(&amender.seat.keys.identity.public()).then_some(pledge),
+            );
         }
         due.retain(|step| steps == Steps::All || matches!(step, AmendmentStep::Endorsement(..)));
 

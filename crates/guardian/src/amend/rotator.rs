@@ -65,7 +65,7 @@ impl Rotator {
             attempt.inspection.hear_complaints(sharing, keyring);
             due.proofs.append(&mut attempt.inspection.proofs);
 
-            let mut acts = attempt.inspection.complaints(sharing, me);
+            let mut acts = attempt.inspection.complaints(sharing);
             match keyset {
                 Some(keyset) if is_held => acts.extend(help(keyring, keyset, sharing)),
                 Some(_) => {
@@ -109,7 +109,14 @@ impl Attempt {
         let is_wanted = sharing.dealings.len() < federation.t() && sharing.dealing(me).is_none();
         (is_wanted && !barred.contains(&me)).then_some(())?;
         if self.dealing.is_none() {
-            self.dealing = rotation::deal(federation, sharing.attempt, owner, rng).map(Arc::new);
+            let dealing = match &sharing.reshares {
+                None => rotation::deal(federation, sharing.attempt, owner, rng),
+                Some(resharing) => {
+                    let own = (&keyring.shares(resharing.keyset)?[..], resharing);
+                    rotation::reshare(federation, sharing.attempt, owner, own, rng)
+                }
+            };
+            self.dealing = dealing.map(Arc::new);
         }
         self.dealing.clone().map(Act::Deal)
     }
@@ -134,8 +141,12 @@ impl Attempt {
             (Stage::Dealing, None) => {
                 let sound = self.inspection.sound(federation.t())?;
                 let sum = self.sum.get_or_insert_with(|| {
-                    let sum = rotation::keyset(sound, federation.n());
-                    federation.could_add(&sum).then(|| Arc::new(sum))
+                    let sum = rotation::keyset(sound);
+                    let is_usable = match rotation.sharing.reshares {
+                        None => federation.could_add(&sum),
+                        Some(_) => sum.has_only_keys(),
+                    };
+                    is_usable.then(|| Arc::new(sum))
                 });
                 // A cheat can aim at a useless sum, and the order of the dealings does not show who did.
                 Some((sum.clone().map_or(Proposal::DealAgain, Proposal::Announce), 0))

@@ -63,9 +63,9 @@ impl Command {
                         "that is too many changes for one amendment"
                     );
                     ensure!(
-                        amendment.rotation().is_none() || seen.may_rotate(federation),
+                        seen.has_room_for(federation, &amendment),
                         "the mint has made {} keysets, and has no room for more",
-                        federation.rotations_max()
+                        seen.chain.announced().count()
                     );
                     Some(amendment)
                 }

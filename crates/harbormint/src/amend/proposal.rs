@@ -3,8 +3,10 @@
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use harbormint_protocol::{
-    Address, Amount, Change, Federation, GuardianCode, Invite, Line, NoteFee, Payout,
-    RotationTerms, Seating, WindDown, limits::NOTICE_S_MIN, parse_amount,
+    Address, Amount, Change, Federation, GuardianCode, Invite, Line, Newcomer, NoteFee, Payout,
+    RotationTerms, Seating, WindDown,
+    limits::{GUARDIANS_MAX, GUARDIANS_MIN, NOTICE_S_MIN},
+    parse_amount,
 };
 
 use crate::{
@@ -27,6 +29,14 @@ pub struct Proposal {
     /// The name of a guardian that is to leave. The keys are then rotated too.
     #[arg(long, value_name = "NAME", group = "keys_change", requires = "with")]
     replace_guardian: Option<String>,
+
+    /// Add a guardian, by the code that `harbormint setup join` has printed there. The keys are then rotated too.
+    #[arg(long, value_name = "CODE", group = "keys_change", conflicts_with = "replace_guardian")]
+    add_guardian: Option<GuardianCode>,
+
+    /// The name of a guardian that is to leave, with nobody in its place. The keys are then rotated too.
+    #[arg(long, value_name = "NAME", group = "keys_change", conflicts_with_all = ["replace_guardian", "add_guardian"])]
+    remove_guardian: Option<String>,
 
     /// The code that `harbormint setup join` has printed at the newcomer.
     #[arg(long, value_name = "CODE", requires = "replace_guardian")]
@@ -92,17 +102,17 @@ impl Proposal {
                 changes.push(change(url.parse()?));
             }
         }
-        if self.rotate_keys || self.note_fee.is_some() || self.with.is_some() {
+        let leaver = self.replace_guardian.or(self.remove_guardian);
+        let seating = seating(federation, leaver.as_deref(), self.with.or(self.add_guardian))?;
+        if self.rotate_keys || self.note_fee.is_some() || seating.is_some() {
             let note_fee = match &self.note_fee {
                 Some(text) => parse_fee(text, federation.charter().unit.as_ref())?,
                 None => last_approved_fee(federation),
             };
             let (notice_s, overlap_s) = (self.notice.max(NOTICE_S_MIN), self.overlap);
             let terms = RotationTerms { note_fee, notice_s, overlap_s };
-            changes.push(match self.replace_guardian.zip(self.with) {
-                Some((leaver, code)) => {
-                    Change::ReplaceGuardian(seating(federation, &leaver, code)?.into(), terms)
-                }
+            changes.push(match seating {
+                Some(seating) => Change::ChangeRoster(seating.into(), terms),
                 None => Change::RotateKeys(terms),
             });
         }
@@ -134,19 +144,43 @@ fn last_approved_fee(federation: &Federation) -> NoteFee {
     terms.map_or(federation.active_keyset().note_fee(), |it| it.note_fee)
 }
 
-fn seating(federation: &Federation, leaver: &str, code: GuardianCode) -> Result<Seating> {
-    let (seat, name) = (seat_of(federation, leaver)?, parse_name(&code.name)?);
-    ensure!(
-        seat_of(federation, &name).ok().is_none_or(|it| it == seat),
-        "another guardian is called {name}"
-    );
-    let site = code.address.parse::<Site>()?.lines()?;
-    let seating = Seating { seat, name: name.parse()?, identity: code.identity, site };
-    ensure!(
-        federation.could_seat(&seating),
-        "that code was not made for the seat of {leaver}: see `harbormint setup join --help`"
-    );
-    Ok(seating)
+fn seating(
+    federation: &Federation,
+    leaver: Option<&str>,
+    code: Option<GuardianCode>,
+) -> Result<Option<Seating>> {
+    let seat = leaver.map(|name| seat_of(federation, name)).transpose()?;
+    let newcomer = |code: GuardianCode| {
+        let name = parse_name(&code.name)?;
+        let namesake = seat_of(federation, &name).ok();
+        ensure!(namesake.is_none() || namesake == seat, "another guardian is called {name}");
+        let site = code.address.parse::<Site>()?.lines()?;
+        Ok(Newcomer { name: name.parse()?, identity: code.identity, site })
+    };
+    let (seating, misfit) = match (seat, code.map(newcomer).transpose()?) {
+        (None, None) => return Ok(None),
+        (Some(seat), Some(newcomer)) => (
+            Seating::Replace(seat, newcomer),
+            format!(
+                "that code was not made for the seat of {}: see `harbormint setup join --help`",
+                leaver.unwrap_or_default()
+            ),
+        ),
+        (None, Some(newcomer)) => (
+            Seating::Add(newcomer),
+            format!(
+                "that code's key has had a seat before, or the mint has {GUARDIANS_MAX} guardians"
+            ),
+        ),
+        (Some(seat), None) => (
+            Seating::Remove(seat),
+            format!(
+                "a mint needs {GUARDIANS_MIN} guardians: replace this one, or add another first"
+            ),
+        ),
+    };
+    ensure!(federation.could_seat(&seating), misfit);
+    Ok(Some(seating))
 }
 
 fn seconds(text: &str) -> Result<u32> {

@@ -1,7 +1,7 @@
 //! Amendments in plain words.
 
 use harbormint_ledger::Amendments;
-use harbormint_protocol::{Amendment, Change, Digest, Federation, GuardianId, Link, Unit};
+use harbormint_protocol::{Amendment, Chain, Change, Digest, Federation, GuardianId, Link, Unit};
 
 pub fn list(federation: &Federation, seen: &Amendments, carried: Option<Digest>) -> Vec<String> {
     let mut lines = Vec::new();
@@ -12,6 +12,7 @@ pub fn list(federation: &Federation, seen: &Amendments, carried: Option<Digest>)
             lines.push("  A later rotation replaced this one before its keys were used.".into());
         }
     }
+    lines.extend(unfinished_change(&seen.chain).map(String::from));
     let pending = seen.pending(federation);
     if let Some(id) = carried {
         lines.push(format!(
@@ -30,10 +31,26 @@ pub fn list(federation: &Federation, seen: &Amendments, carried: Option<Digest>)
     lines
 }
 
+/// What the last change of the roster waits for, until the keys that follow it are announced.
+fn unfinished_change(chain: &Chain) -> Option<&'static str> {
+    let state = |change: &Change| match change {
+        Change::ChangeRoster(seating, _) if seating.resizes() => Some(Some(
+            "The roster has not changed yet. That takes every guardian of the next roster: \
+             `harbormint status` shows who is away.",
+        )),
+        Change::SeatGuardian(_) => {
+            Some(Some("The new roster is making its keys. Begin no other change until it has."))
+        }
+        Change::ChangeRoster(..) | Change::RotateKeys(_) | Change::AnnounceKeyset(..) => Some(None),
+        _ => None,
+    };
+    chain.changes().rev().find_map(state)?
+}
+
 /// Whether the links that follow a rotation begin another before they activate a keyset.
 fn is_replaced(later: &[Link]) -> bool {
     let end = |change: &Change| match change {
-        Change::RotateKeys(_) => Some(true),
+        Change::RotateKeys(_) | Change::ChangeRoster(..) => Some(true),
         Change::ActivateKeyset(_) => Some(false),
         _ => None,
     };

@@ -61,7 +61,7 @@ pub enum Command {
     },
     /// Later: put the key file under another passphrase, or none.
     Passphrase(passphrase::Change),
-    /// Later: take a guardian's seat in a running mint, and serve in it. If it is cut short, run it again.
+    /// Later: take a guardian's seat in a running mint, or a further one, and serve in it. If it is cut short, run it again.
     Join(Box<newcomer::Newcomer>),
     /// Later: give a guardian a new address. The federation's id stays the same.
     Move {

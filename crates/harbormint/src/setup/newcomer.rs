@@ -3,19 +3,20 @@
 use std::{io::Write, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use borsh::BorshDeserialize;
 use clap::Args;
 use futures::future::join_all;
 use harbormint_client::amendments::{follow_invite, follow_mint};
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_guardian::inherit;
+use harbormint_guardian::{inherit, judge};
 use harbormint_guardian_server::{
     Config,
     secrets::{self, Passphrase},
 };
-use harbormint_ledger::Replacement;
+use harbormint_ledger::{Replacement, Sharing};
 use harbormint_protocol::{
-    Federation, GuardianCode, GuardianId, GuardianKeys, Invite, Petition, decode, encode,
-    limits::ROTATIONS_BYTES_MAX,
+    Federation, GuardianCode, GuardianId, GuardianKeys, Invite, Petition, Plea, Seating, decode,
+    encode, limits::ROTATIONS_BYTES_MAX,
 };
 use harbormint_reserve::{HttpReserve, TipKeeper};
 use harbormint_transport::{
@@ -46,9 +47,9 @@ pub struct Newcomer {
     #[arg(id = "mint", value_name = "INVITE")]
     invite: Invite,
 
-    /// The name of the guardian that leaves.
+    /// The name of the guardian that leaves. Without this, the mint gets one guardian more.
     #[arg(long, value_name = "NAME")]
-    replace: String,
+    replace: Option<String>,
 
     /// The organization that runs this guardian.
     #[arg(long, value_parser = roster::parse_name)]
@@ -99,7 +100,8 @@ impl Newcomer {
             );
             keys
         } else {
-            let seat = roster::seat_of(federation, &self.replace)?;
+            let seat =
+                self.replace.as_ref().map(|it| roster::seat_of(federation, it)).transpose()?;
             ensure!(
                 files::is_empty(data),
                 "{} is not empty: a newcomer needs a data folder of its own",
@@ -124,10 +126,13 @@ impl Newcomer {
                 address: self.address.to_string(),
             };
             writeln!(std::io::stdout(), "{code}")?;
+            let change = match &self.replace {
+                Some(leaver) => format!("--replace-guardian {leaver:?} --with"),
+                None => "--add-guardian".into(),
+            };
             eprintln!(
                 "\nSend this code to the operators. It holds no secret. This waits until they have approved:\n  \
-                 harbormint amend propose --replace-guardian {:?} --with CODE",
-                self.replace
+                 harbormint amend propose {change} CODE"
             );
         }
         while federation.listing(&identity).is_none() {
@@ -145,12 +150,15 @@ impl Newcomer {
 }
 
 /// Draws until a key lies well between its neighbours', which leaves room for the seat's later holders.
-fn draw_identity(federation: &Federation, seat: GuardianId) -> Result<SigningKey> {
+///
+/// A guardian that replaces nobody takes the widest gap.
+fn draw_identity(federation: &Federation, seat: Option<GuardianId>) -> Result<SigningKey> {
     let place = |key: &[u8; 32]| u128::from_be_bytes(std::array::from_fn(|at| key[at]));
-    let neighbour =
-        |seat: u8| federation.guardian(GuardianId(seat)).map(|it| place(&it.identity.0));
-    let low = seat.0.checked_sub(1).and_then(neighbour).unwrap_or(0);
-    let high = neighbour(seat.0 + 1).unwrap_or(u128::MAX);
+    let keys = federation.guardians().iter().map(|it| place(&it.identity.0));
+    let places = Vec::from_iter([0].into_iter().chain(keys).chain([u128::MAX]));
+    let widest = || places.windows(2).max_by_key(|it| it[1] - it[0]).map(|it| (it[0], it[1]));
+    let around = seat.map(|it| (places[it.index()], places[it.index() + 2]));
+    let (low, high) = around.or_else(widest).expect("there are keys");
     let middle = low + (high - low) / 4 + 1..high - (high - low) / 4;
     (0..KEY_DRAWS_MAX)
         .map(|_| SigningKey::random(&mut rand::rng()))
@@ -158,57 +166,47 @@ fn draw_identity(federation: &Federation, seat: GuardianId) -> Result<SigningKey
         .context("the keys of that seat's two neighbours are too alike: replace one of those first")
 }
 
-/// Gets the seat's shares and says that it is ready, until an amendment has seated it.
+/// Gets its shares and says so, until an amendment has seated it.
 async fn take_seat(federation: &Federation, key: &SigningKey) -> Result<()> {
-    let (mut petition, mut ask_again_at) = (None::<Petition>, Instant::now());
+    let mut petitioner = Petitioner { federation, key, last: None, ask_again_at: Instant::now() };
     let mut told_of = Vec::new();
     while federation.find(&key.public()).is_none() {
         let order = federation.amendments().pending_replacement(&key.public());
         let order = order.context("the operators have called this replacement off. If they order it again, run this again")?;
-        let pages = call(federation, Method::GET, Vec::new()).await?;
-        let (up, shown): (Vec<_>, Vec<Replacement>) =
-            pages.iter().filter_map(|(id, page)| Some((*id, decode(page).ok()?))).unzip();
-        let number = petition.as_ref().map(|it| it.number);
-        let asked = || shown.iter().filter(|it| (it.order, Some(it.number)) == (order, number));
-        // One honest ledger must have the very pieces, since the shares are kept only there.
-        let answered = asked().filter(|it| it.is_answered()).find(|it| {
-            federation.committee().includes_honest(asked().filter(|other| other == it).count())
+        let (up, mut shown): (Vec<_>, Vec<Replacement>) = read(federation, "replacement").await?;
+        shown.retain(|it| it.order == order);
+        let chain = federation.amendments();
+        let seating = chain.0.iter().rev().find_map(|link| link.amendment.replacement());
+        let next = match seating {
+            Some(Seating::Add(_)) => petitioner.judge().await?,
+            _ => petitioner.ask(&up, &shown),
+        };
+        // After its last word the mint needs the reserve, so the seating should follow at once.
+        let agreed = shown.iter().find(|it| {
+            is_shown_by_honest(federation, &shown, |other| {
+                other.pledges == it.pledges && other.next == it.next
+            })
         });
-        let are_false = answered.is_some_and(|it| inherit(federation, it, key).is_none());
-        if let Some(answered) = answered.filter(|_| !are_false) {
-            // From this word on the mint needs the reserve, so the seating should follow at once.
-            let awaited = answered.awaited(federation, &up);
-            if awaited.is_empty()
+        let awaited = agreed.map(|it| it.awaited(federation, &up));
+        let is_timely = async || {
+            awaited.as_ref().is_some_and(Vec::is_empty)
                 && HttpReserve::new(federation, None).rows().await.is_ok_and(|it| !it.is_copy)
-            {
-                petition = Some(Petition::sign(key, order, answered.number, None));
-            } else if !awaited.is_empty() && awaited != told_of {
-                let names = awaited.iter().map(|it| &*federation.guardians()[it.index()].name);
-                eprintln!(
-                    "Too few of the guardians that stay are up, so the seating waits. Start, or replace first: {}",
-                    Vec::from_iter(names).join(", ")
-                );
-                told_of = awaited;
-            }
-        } else if Instant::now() >= ask_again_at || are_false {
-            let was_silent = |id: &GuardianId| {
-                asked().any(|it| it.helpers.contains(id))
-                    && !asked().any(|it| it.pieces.contains_key(id))
-            };
-            let leaver = federation.listing(&key.public()).map(|(seat, _)| seat);
-            let mut helpers = Vec::from_iter(federation.guardian_ids());
-            helpers.sort_by_cached_key(|id| {
-                let is_avoided = petition.is_none() && Some(*id) == leaver;
-                (was_silent(id), !up.contains(id), is_avoided, rand::random::<u32>())
-            });
-            helpers.truncate(federation.t());
-            helpers.sort_unstable();
-            let number = harbormint_wallet::now_s().max(number.map_or(0, |it| it + 1));
-            petition = Some(Petition::sign(key, order, number, Some(helpers)));
-            ask_again_at = Instant::now() + HELP_PATIENCE;
+        };
+        if let Some((number, plea)) = next
+            && (matches!(plea, Plea::Ask(_) | Plea::Complain(..)) || is_timely().await)
+        {
+            petitioner.last = Some(Petition::sign(key, order, number, plea));
         }
-        if let Some(petition) = &petition {
-            call(federation, Method::POST, encode(petition)).await?;
+        if let Some(awaited) = awaited.filter(|it| !it.is_empty() && *it != told_of) {
+            let names = awaited.iter().map(|it| &*federation.guardians()[it.index()].name);
+            eprintln!(
+                "Too few of the guardians that stay are up, so the seating waits. Start, or replace first: {}",
+                Vec::from_iter(names).join(", ")
+            );
+            told_of = awaited;
+        }
+        if let Some(petition) = &petitioner.last {
+            call(federation, (Method::POST, "replacement"), encode(petition)).await?;
         }
         sleep(POLL_GAP).await;
         follow_mint(federation, None, PATIENCE).await;
@@ -216,18 +214,92 @@ async fn take_seat(federation: &Federation, key: &SigningKey) -> Result<()> {
     Ok(())
 }
 
-/// What the guardians answer at `/replacement`.
+/// Decides what the newcomer says next, and under which number.
+struct Petitioner<'a> {
+    federation: &'a Federation,
+    key: &'a SigningKey,
+    last: Option<Petition>,
+    ask_again_at: Instant,
+}
+
+impl Petitioner<'_> {
+    /// In a leaver's seat, it asks helpers for pieces until those add up.
+    fn ask(&mut self, up: &[GuardianId], shown: &[Replacement]) -> Option<(u64, Plea)> {
+        let Self { federation, key, .. } = *self;
+        let number = self.last.as_ref().map(|it| it.number);
+        let asked = || shown.iter().filter(|it| Some(it.number) == number);
+        // One honest ledger must have the very pieces, since the shares are kept only there.
+        let answered = asked()
+            .filter(|it| it.is_answered())
+            .find(|it| is_shown_by_honest(federation, shown, |other| other == *it));
+        match answered {
+            Some(it) if inherit(federation, it, key).is_some() => {
+                return Some((it.number, Plea::Ready));
+            }
+            None if Instant::now() < self.ask_again_at => return None,
+            _ => self.ask_again_at = Instant::now() + HELP_PATIENCE,
+        }
+        let was_silent = |id: &GuardianId| {
+            asked().any(|it| it.helpers.contains(id))
+                && !asked().any(|it| it.pieces.contains_key(id))
+        };
+        let leaver = federation.listing(&key.public()).map(|(seat, _)| seat);
+        let mut helpers = Vec::from_iter(federation.guardian_ids());
+        helpers.sort_by_cached_key(|id| {
+            let is_avoided = number.is_none() && Some(*id) == leaver;
+            (was_silent(id), !up.contains(id), is_avoided, rand::random::<u32>())
+        });
+        helpers.truncate(federation.t());
+        helpers.sort_unstable();
+        Some((self.next_number(), Plea::Ask(helpers)))
+    }
+
+    /// In a further seat, it checks what is dealt to it of each keyset in turn.
+    async fn judge(&self) -> Result<Option<(u64, Plea)>> {
+        let (_, shown): (Vec<_>, Vec<Sharing>) = read(self.federation, "resharing").await?;
+        let is_judged = |it: &Sharing| match self.last.as_ref().map(|it| &it.plea) {
+            Some(Plea::Accept(attempt) | Plea::Complain(attempt, ..)) => *attempt == it.attempt,
+            _ => false,
+        };
+        let is_true = |it: &Sharing| {
+            let is_same =
+                |other: &Sharing| (other.attempt, &other.dealings) == (it.attempt, &it.dealings);
+            is_shown_by_honest(self.federation, &shown, is_same)
+        };
+        let mut open = shown.iter().filter(|it| !is_judged(it) && is_true(it));
+        let plea = open.find_map(|it| judge(self.federation, it, self.key));
+        Ok(plea.map(|it| (self.next_number(), it)))
+    }
+
+    /// It goes by the clock, so that it is above those of an earlier run too.
+    fn next_number(&self) -> u64 {
+        (1_000 * harbormint_wallet::now_s()).max(self.last.as_ref().map_or(0, |it| it.number + 1))
+    }
+}
+
+fn is_shown_by_honest<T>(federation: &Federation, shown: &[T], is_it: impl Fn(&T) -> bool) -> bool {
+    federation.committee().includes_honest(shown.iter().filter(|it| is_it(it)).count())
+}
+
+/// The guardians that show this `page`, and what they show.
+async fn read<T: BorshDeserialize>(
+    federation: &Federation,
+    page: &str,
+) -> Result<(Vec<GuardianId>, Vec<T>)> {
+    let pages = call(federation, (Method::GET, page), Vec::new()).await?;
+    Ok(pages.iter().filter_map(|(id, page)| Some((*id, decode::<T>(page).ok()?))).unzip())
+}
+
 async fn call(
     federation: &Federation,
-    method: Method,
+    (method, page): (Method, &str),
     body: Vec<u8>,
 ) -> Result<Vec<(GuardianId, Vec<u8>)>> {
     let roster = federation.roster();
     let http =
         tls::client_for(roster.iter().map(|it| it.url.as_str())).timeout(PATIENCE).build()?;
     let ask = async |url: &str| {
-        let call =
-            http.request(method.clone(), format!("{}/replacement", url.trim_end_matches('/')));
+        let call = http.request(method.clone(), format!("{}/{page}", url.trim_end_matches('/')));
         let mut response = call.body(body.clone()).send().await.ok()?.error_for_status().ok()?;
         read_body(&mut response, ROTATIONS_BYTES_MAX).await.ok()?
     };

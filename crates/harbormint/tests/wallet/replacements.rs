@@ -7,7 +7,8 @@ use std::{
 
 use harbormint_devnet::http;
 use harbormint_ledger::Replacement;
-use harbormint_protocol::{GuardianId, decode};
+use harbormint_protocol::{Change, GuardianId, decode};
+use harbormint_wallet::{Network, Progress, Seed, Wallet};
 
 use super::{amendments::wait_for_link, *};
 
@@ -184,4 +185,156 @@ fn all_guardians_are_replaced_in_turn_and_the_first_days_money_is_good() {
     assert_eq!(sleeper.restore(&local, &format!("--gateway={gateway}")).1["spendable"], 200);
     let audit = Command::new(PROGRAM).args(["audit", &invite]).output().unwrap();
     assert!(audit.status.success(), "{audit:?}");
+}
+
+/// A mint whose guardians come and go, each with the ports and the run folder of a site of its own.
+struct Changing<'a> {
+    local: Local,
+    folder: &'a Path,
+    invite: String,
+    /// Each guardian's name, key file and site, in the order in which they came.
+    roster: Vec<(String, PathBuf, usize)>,
+    newcomers: Vec<Newcomer>,
+    /// It has followed every amendment.
+    known: harbormint_protocol::Federation,
+}
+
+impl<'a> Changing<'a> {
+    fn found(folder: &'a Path) -> Self {
+        let local = federation(folder);
+        let (known, gateway) = (local.federation().clone(), local.url(Node::Gateway(0)));
+        let founders = local.guardians().zip(known.guardians()).enumerate();
+        let founder = |(site, (node, it)): (_, (_, &harbormint_protocol::Guardian))| {
+            (it.name.clone(), local.layout().keys(node), site)
+        };
+        let (roster, invite) =
+            (founders.map(founder).collect(), Invite::new(&known, vec![gateway]));
+        Self { local, folder, invite: invite.to_string(), roster, newcomers: Vec::new(), known }
+    }
+
+    fn change(&mut self, leaver: Option<usize>, has_newcomer: bool) {
+        self.order(leaver, has_newcomer, "--notice=14days");
+        self.wait(|it| matches!(it, Change::AnnounceKeyset(..)));
+    }
+
+    /// Goes through the guide, up to the operators' approvals.
+    fn order(&mut self, leaver: Option<usize>, has_newcomer: bool, notice: &str) {
+        let leaver = leaver.map(|it| self.roster.remove(it).0);
+        let (site, operators) = (4 + self.newcomers.len(), self.roster.clone());
+        let code = has_newcomer.then(|| {
+            let (name, home) = (format!("New {site}"), self.folder.join(format!("site-{site}")));
+            let address = self.local.ports().guardian(GuardianId(site as u8))[0].to_string();
+            let mut words =
+                vec!["setup", "join", &self.invite, "--name", &name, "--address", &address];
+            words.extend(leaver.iter().flat_map(|it| ["--replace", it]));
+            let mut newcomer = guardian_in(&self.local, (&home, site), &words);
+            let code = BufReader::new(newcomer.0.stdout.take().unwrap()).lines().next();
+            self.newcomers.push(newcomer);
+            self.roster.push((name, home.join("keys"), site));
+            code.unwrap().unwrap()
+        });
+        let options = match (&leaver, &code) {
+            (Some(leaver), Some(code)) => vec!["--replace-guardian", leaver, "--with", code],
+            (Some(leaver), None) => vec!["--remove-guardian", leaver],
+            (None, code) => vec!["--add-guardian", code.as_ref().unwrap()],
+        };
+        for (_, keys, _) in &operators[..self.known.t()] {
+            let mut amend = Command::new(PROGRAM);
+            amend.args(["amend", "propose", notice, "--overlap=0s", "--keys"]).arg(keys);
+            let output = amend.args(&options).output().unwrap();
+            assert!(output.status.success(), "{output:?}");
+        }
+    }
+
+    /// Follows the links up to the one that `is_last`, and waits until all guardians are ready.
+    fn wait(&mut self, is_last: impl Fn(&Change) -> bool) {
+        let gateway = self.local.url(Node::Gateway(0));
+        for number in self.known.amendments().0.len() + 1.. {
+            wait_for_link(&gateway, number as u64);
+            let link = http::get(&format!("{gateway}/amendments/{number}")).unwrap();
+            self.known.follow(&[decode(&link).unwrap()]);
+            if self.known.amendments().changes().next_back().is_some_and(&is_last) {
+                break;
+            }
+        }
+        assert_eq!(self.known.n(), self.roster.len());
+        for (.., site) in &self.roster {
+            wait_for_page(&format!("{}/ready", pages(&self.local, *site)), |_| true);
+        }
+    }
+}
+
+#[test]
+fn four_grow_to_seven_and_outlive_their_founders_and_then_shrink() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut mint = Changing::found(folder.path());
+    let alice = Member::funded(&mint.local, folder.path());
+    let [bob, sleeper] =
+        ["bob", "sleeper"].map(|it| Member::join(&mint.local, folder.path().join(it)));
+    sleeper.succeeds(&format!("receive {}", alice.token("send 200")));
+    let old_token = alice.token("send 100");
+    let use_the_reserve = || ["redeem 10", "deposit 10"].map(|it| alice.succeeds(it));
+
+    // The first step's keys come into use, so later steps reshare two keysets.
+    mint.order(None, true, "--notice=0s");
+    mint.wait(|it| matches!(it, Change::RetireBefore(_)));
+    use_the_reserve();
+    mint.change(None, true);
+
+    // From their next starts, two founders have `peers` as the federation file lists them.
+    let [first, second, third] = [0, 1, 2].map(|it| Node::Guardian(GuardianId(it)));
+    let founders = mint.known.charter().guardians.iter().map(|it| &*it.peer_address);
+    let peers = format!("--peers={}", Vec::from_iter(founders).join(","));
+    for node in [first, third] {
+        mint.local.command_line(node).push(peers.clone().into());
+    }
+
+    // While a guardian that stays is away, the old roster serves.
+    mint.local.kill(third).unwrap();
+    mint.order(None, true, "--notice=14days");
+    use_the_reserve();
+    mint.local.start(third).unwrap();
+    mint.wait(|it| matches!(it, Change::AnnounceKeyset(..)));
+
+    // Seven bear two faults. One founder comes back from its key file alone, and the reserve from its disk.
+    for node in [first, second, Node::Reserve] {
+        mint.local.kill(node).unwrap();
+    }
+    mint.local.start(Node::Reserve).unwrap();
+    use_the_reserve();
+    fs::remove_dir_all(mint.local.layout().data(first)).unwrap();
+    mint.local.start(first).unwrap();
+    wait_for_page(&format!("{}/ready", pages(&mint.local, 0)), |_| true);
+
+    // The second founder is still dead, so it leaves first.
+    for leaver in [1, 0, 0, 0] {
+        mint.change(Some(leaver), true);
+    }
+    mint.change(Some(0), false);
+    use_the_reserve();
+
+    assert_eq!(bob.succeeds(&format!("receive {old_token}"))["balance"]["spendable"], 100);
+    let again = format!("receive {old_token} --direct --timeout 600");
+    assert_eq!(alice.exits(1, &again)["error"]["code"], 201);
+    let gateway = format!("--gateway={}", mint.local.url(Node::Gateway(0)));
+    assert_eq!(sleeper.restore(&mint.local, &gateway).1["spendable"], 200);
+    let audit = Command::new(PROGRAM).args(["audit", &mint.invite]).output().unwrap();
+    assert!(audit.status.success(), "{audit:?}");
+}
+
+#[test]
+fn a_call_straight_to_the_guardians_is_answered_by_a_roster_that_its_wallet_has_not_heard_of() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut mint = Changing::found(folder.path());
+    let token = Member::funded(&mint.local, folder.path()).token("send 100").parse().unwrap();
+    let (home, seed) = (folder.path().join("bob"), Seed::random(&mut harbormint_seeds::rng()));
+    let mut bob = Wallet::join(&home, &mint.known, &[], &seed).unwrap();
+    mint.change(None, true);
+
+    // Only the guardians' statements can tell it, since nothing here asks for amendments.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let network =
+        Network::over(bob.federation(), &[], &Default::default(), Duration::from_secs(300));
+    let received = runtime.block_on(bob.receive(&network, &token)).unwrap();
+    assert!(matches!(received, Progress::Done(_)), "{received}");
 }

@@ -3,8 +3,8 @@
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_ledger::{Amendments, Replacement};
 use harbormint_protocol::{
-    Amendment, AmendmentStep, Ballot, Change, Digest, Endorsement, NoteFee, Petition,
-    RotationTerms, SealedShares, decode, limits::DENOMINATIONS,
+    Amendment, AmendmentStep, Ballot, Change, Digest, Endorsement, Federation, NoteFee, Petition,
+    Plea, RotationTerms, SealedShares, Seating, decode, limits::DENOMINATIONS,
 };
 
 use super::*;
@@ -40,7 +40,7 @@ impl Ledger {
     fn order_replacement(&mut self, seed: u64) -> SigningKey {
         let (key, seating) =
             Dealt::newcomer(&DEALT.federation, SEAT, &mut ChaCha8Rng::seed_from_u64(seed));
-        self.carry(Change::ReplaceGuardian(seating.into(), TERMS));
+        self.carry(Change::ChangeRoster(seating.into(), TERMS));
         key
     }
 
@@ -50,8 +50,8 @@ impl Ledger {
     }
 
     fn petition(&mut self, key: &SigningKey, number: u64, helpers: Option<[u8; 3]>) {
-        let helpers = helpers.map(|it| it.map(GuardianId).to_vec());
-        let petition = Petition::sign(key, self.replacement().order, number, helpers);
+        let plea = helpers.map_or(Plea::Ready, |it| Plea::Ask(it.map(GuardianId).to_vec()));
+        let petition = Petition::sign(key, self.replacement().order, number, plea);
         self.in_era(0, 0, AmendmentStep::Petition(petition));
     }
 
@@ -104,7 +104,10 @@ fn only_the_newcomers_word_on_the_pieces_that_are_kept_seats_it() {
     ledger.help(&[0, 1, 3], 2);
     ledger.petition(&key, 2, None);
     ledger.pledge(&HELPERS);
-    assert_eq!(ledger.carried().unwrap().seating().unwrap().identity, key.public());
+    assert_eq!(
+        ledger.carried().unwrap().seating().unwrap().newcomer().unwrap().identity,
+        key.public()
+    );
 }
 
 #[test]
@@ -147,29 +150,48 @@ fn the_reserve_is_needed_from_the_newcomers_word_until_a_link_calls_it_off_or_th
 fn a_second_leaver_waits_for_the_guardian_that_missed_the_first_unless_it_is_that_one() {
     let rng = &mut ChaCha8Rng::seed_from_u64(0);
     let Dealt { federation, guardians, .. } = Dealt::new(7, rng, |_| ()).unwrap();
-    let mut ledger = Ledger::owing(0);
-    ledger.order_replacement(1);
-    let (seats, mint) =
-        (|all: &[u8]| Vec::from_iter(all.iter().copied().map(GuardianId)), federation.id());
-    let mut replacement = ledger.replacement().clone();
-    let awaited = |it: &Replacement, up: &[u8]| it.awaited(&federation, &seats(up));
-    assert_eq!(awaited(&replacement, &[0, 1, 2, 3, 4]), seats(&[5, 6]));
-    assert_eq!(awaited(&replacement, &[0, 1, 2, 4, 5]), []);
+    let first = Dealt::newcomer(&federation, SEAT, rng).1;
+    assert_eq!(awaited(&federation, &first, &[], &[0, 1, 2, 3, 4]), [5, 6]);
+    assert_eq!(awaited(&federation, &first, &[], &[0, 1, 2, 4, 5]), []);
 
-    let changes = vec![Change::SeatGuardian(Dealt::newcomer(&federation, SEAT, rng).1.into())];
+    let (mint, changes) = (federation.id(), vec![Change::SeatGuardian(first.into())]);
     let amendment = Amendment { previous: Digest(mint.0), changes };
     let endorse = |(id, keys): (_, &harbormint_protocol::GuardianKeys)| {
         Endorsement::sign(&keys.identity, mint, id, amendment.id())
     };
     let endorsements = federation.guardian_ids().zip(&guardians).map(endorse).collect();
     federation.follow(&[harbormint_protocol::Link { amendment, endorsements }]);
-    replacement.pledges = seats(&[0, 1, 2, 4, 5]).into_iter().map(|it| (it, 0)).collect();
-    (replacement.roster, replacement.seating.seat) = (1, GuardianId(0));
-    assert_eq!(awaited(&replacement, &[1, 2, 3, 4, 5]), seats(&[6]));
-    assert_eq!(awaited(&replacement, &[1, 2, 3, 4, 6]), []);
-    replacement.seating.seat = GuardianId(6);
-    assert_eq!(awaited(&replacement, &[0, 1, 2, 3]), seats(&[4, 5]));
-    assert_eq!(awaited(&replacement, &[0, 1, 2, 3, 4]), []);
+    let mut second = |leaver, up: &[u8]| {
+        let seating = Dealt::newcomer(&federation, GuardianId(leaver), rng).1;
+        awaited(&federation, &seating, &[0, 1, 2, 4, 5], up)
+    };
+    assert_eq!(second(0, &[1, 2, 3, 4, 5]), [6]);
+    assert_eq!(second(0, &[1, 2, 3, 4, 6]), []);
+    assert_eq!(second(6, &[0, 1, 2, 3]), [4, 5]);
+    assert_eq!(second(6, &[0, 1, 2, 3, 4]), []);
+}
+
+#[test]
+fn a_further_guardian_waits_until_those_that_stay_are_a_quorum_without_it() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let newcomer = Dealt::newcomer(&DEALT.federation, SEAT, rng).1.newcomer().unwrap().clone();
+    let awaited = |up| awaited(&DEALT.federation, &Seating::Add(newcomer.clone()), &[], up);
+    assert_eq!([awaited(&[0, 1, 2]), awaited(&[0, 1, 2, 3])], [vec![3], vec![]]);
+}
+
+/// Whom `seating` would wait for, if these seats had pledged as founders, and those that are `up` did now.
+fn awaited(federation: &Federation, seating: &Seating, pledged: &[u8], up: &[u8]) -> Vec<u8> {
+    let mut ledger = Ledger::owing(0);
+    ledger.order_replacement(1);
+    let roster = federation.guardians();
+    let replacement = Replacement {
+        roster: federation.roster_number(),
+        next: seating.apply(roster).unwrap().iter().map(|it| it.identity).collect(),
+        pledges: pledged.iter().map(|it| (roster[usize::from(*it)].identity, 0)).collect(),
+        ..ledger.replacement().clone()
+    };
+    let up = Vec::from_iter(up.iter().copied().map(GuardianId));
+    replacement.awaited(federation, &up).iter().map(|it| it.0).collect()
 }
 
 #[test]
@@ -184,7 +206,7 @@ fn a_later_order_calls_a_replacement_off_and_another_can_follow() {
     assert!(ledger.replacement().helpers.is_empty());
     ledger.seat(&key);
     let Amendments { chain, rotations, .. } = ledger.amendments();
-    assert_eq!(Vec::from_iter(chain.seatings().map(|it| it.identity)), [key.public()]);
+    assert_eq!(Vec::from_iter(chain.seatings().map(|it| it.brings(&key.public()))), [true]);
     assert_eq!(rotations.current.as_ref().unwrap().sharing.roster, 1);
 }
 

@@ -3,8 +3,9 @@
 use harbormint_crypto::bls::EncodedKey;
 use harbormint_ledger::{Amendments, Rotation, Sharing, Stage};
 use harbormint_protocol::{
-    Act, Amendment, AmendmentStep, Chain, Change, Dealing, DealingBody, Digest, Link, NoteFee,
-    Proposal, RotationStep, RotationTerms, SealedShares, decode, limits::DENOMINATIONS,
+    Act, Amendment, AmendmentStep, Change, Dealing, DealingBody, Digest, Federation, KeysetSpec,
+    Link, NoteFee, Proposal, RotationStep, RotationTerms, SealedShares, Seating, decode,
+    limits::{DENOMINATIONS, GUARDIANS_MAX},
 };
 
 use super::{amendments::first, *};
@@ -16,6 +17,7 @@ fn announcement() -> Proposal {
 fn dealing(dealer: u8) -> Act {
     let point: EncodedKey = DEALT.federation.keyset_specs()[0].denominations[0].mint;
     let body = DealingBody {
+        reshares: None,
         roster: 0,
         attempt: Digest([0; 32]),
         dealer: GuardianId(dealer),
@@ -128,15 +130,74 @@ fn a_repair_takes_pieces_only_from_the_helpers_that_were_asked() {
     assert!(repairs[&GuardianId(3)].pieces.keys().eq([&GuardianId(1)]));
 }
 
+/// A chain that nobody has endorsed, to count bytes by.
+#[derive(Clone, Default)]
+struct Room(Amendments);
+
+const ANY_TERMS: RotationTerms =
+    RotationTerms { note_fee: NoteFee(Amount(0)), notice_s: 3, overlap_s: 0 };
+
+impl Room {
+    fn push(&mut self, change: Change) {
+        let amendment = Amendment { changes: vec![change], ..first("a") };
+        self.0.chain.0.push(Link { amendment, endorsements: vec![] });
+    }
+
+    fn federation(&self) -> Federation {
+        DEALT.federation.after_chain(&self.0.chain)
+    }
+
+    fn fits(&self, change: Change) -> bool {
+        self.0.has_room_for(&self.federation(), &Amendment { changes: vec![change], ..first("a") })
+    }
+
+    fn keys_of(n: usize) -> Arc<KeysetSpec> {
+        let mut spec = DEALT.federation.keyset_specs()[0].clone();
+        spec.denominations.iter_mut().for_each(|it| it.shares.resize(n, it.mint));
+        spec.into()
+    }
+
+    /// Adds guardians while there is room, and returns their number. The first few keysets become active.
+    fn grow(&mut self, activations: usize) -> usize {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        while let n @ ..GUARDIANS_MAX = self.federation().n() {
+            let (_, seating) = Dealt::newcomer(&DEALT.federation, GuardianId(0), &mut rng);
+            let seating = Box::new(Seating::Add(seating.newcomer().unwrap().clone()));
+            if !self.fits(Change::ChangeRoster(seating.clone(), ANY_TERMS)) {
+                break;
+            }
+            let (keys, activated) = (Self::keys_of(n + 1), self.0.chain.activated().count());
+            (0..=activated).for_each(|_| self.push(Change::ReshareKeyset(keys.id(), keys.clone())));
+            self.push(Change::SeatGuardian(seating));
+            self.push(Change::AnnounceKeyset(keys.clone(), NoteFee::default()));
+            if activated < activations {
+                self.push(Change::ActivateKeyset(keys.id()));
+            }
+        }
+        self.federation().n()
+    }
+}
+
 #[test]
 fn rotations_end_when_the_checkpoints_have_no_room_for_another() {
-    let spec = Arc::new(DEALT.federation.keyset_specs()[0].clone());
-    let changes = vec![Change::AnnounceKeyset(spec, NoteFee::default())];
-    let link = Link { amendment: Amendment { changes, ..first("a") }, endorsements: vec![] };
-    let may_rotate_after = |count| {
-        let chain = Chain(vec![link.clone(); count]);
-        Amendments { chain, ..Amendments::default() }.may_rotate(&DEALT.federation)
-    };
-    let most = DEALT.federation.rotations_max();
-    assert_eq!([most - 1, most].map(may_rotate_after), [true, false]);
+    let (mut room, keys) = (Room::default(), Room::keys_of(DEALT.federation.n()));
+    let mut count = 0;
+    while room.fits(Change::RotateKeys(ANY_TERMS)) {
+        room.push(Change::AnnounceKeyset(keys.clone(), NoteFee::default()));
+        room.push(Change::ActivateKeyset(keys.id()));
+        count += 1;
+    }
+    assert_eq!((DEALT.federation.n(), count), (4, 364));
+}
+
+#[test]
+fn a_mint_grows_to_the_largest_size_and_never_so_far_that_it_cannot_replace_a_guardian() {
+    let sizes = [0, 1, usize::MAX].map(|activations| {
+        let mut room = Room::default();
+        let size = room.grow(activations);
+        room.push(Change::ActivateKeyset(Room::keys_of(size).id()));
+        assert!(room.fits(Change::RotateKeys(ANY_TERMS)), "at {size}");
+        size
+    });
+    assert_eq!(sizes, [GUARDIANS_MAX, GUARDIANS_MAX, 16]);
 }

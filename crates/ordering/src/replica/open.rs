@@ -78,7 +78,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     ) -> Result<(Self, Vec<Task>), Error> {
         let roster = outbox.roster.clone();
         let guardians = roster.size();
-        let head = found.head(&config.frontier, reader.start())?;
+        let head = found.head(&config.frontier, reader.start())?.for_roster_of(guardians);
 
         let first = config.replay_from.filter(|height| found.archive.pruned_height() <= *height);
         let may_lack_state = first != config.replay_from;

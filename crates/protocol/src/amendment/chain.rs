@@ -1,5 +1,7 @@
 //! The amendments that are in force, and what they come to.
 
+use std::borrow::Cow;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::PublicKey;
 
@@ -48,7 +50,7 @@ impl Chain {
         self.0.get(usize::try_from(number.checked_sub(1)?).ok()?)
     }
 
-    /// The newcomers that it has seated, oldest first.
+    /// Its changes of the roster, oldest first.
     pub fn seatings(&self) -> impl Iterator<Item = &Seating> {
         self.0.iter().filter_map(|link| link.amendment.seating())
     }
@@ -61,26 +63,28 @@ impl Chain {
     /// The id of the amendment by which this newcomer is to be seated, unless a later one has ended that.
     pub fn pending_replacement(&self, newcomer: &PublicKey) -> Option<Digest> {
         let last = self.0.iter().map(|it| &it.amendment).rfind(|it| it.rotation().is_some())?;
-        last.replacement().filter(|it| it.identity == *newcomer).map(|_| last.id())
+        last.replacement().filter(|it| it.brings(newcomer)).map(|_| last.id())
     }
 
     /// See [`Federation::listing`].
     pub(crate) fn listing(
         &self,
         identity: &PublicKey,
-        founder: Option<(GuardianId, Guardian)>,
+        founders: &[Guardian],
     ) -> Option<(GuardianId, Guardian)> {
-        let (mut is_seated, mut listing) = (founder.is_some(), founder);
+        let find = |roster: &[Guardian]| {
+            let mut seats = (0..).map(GuardianId).zip(roster);
+            seats.find(|(_, it)| it.identity == *identity).map(|(seat, it)| (seat, it.clone()))
+        };
+        let (mut roster, mut listing) = (Cow::Borrowed(founders), find(founders));
         for change in self.changes() {
             match (change, &mut listing) {
-                (Change::ReplaceGuardian(it, _), _) if it.identity == *identity && !is_seated => {
-                    listing = Some((it.seat, it.guardian()))
+                (Change::ChangeRoster(it, _), _) if it.brings(identity) => {
+                    listing = it.apply(&roster).and_then(|next| find(&next)).or(listing)
                 }
-                (Change::SeatGuardian(it), Some((seat, _))) if it.seat == *seat => {
-                    is_seated = it.identity == *identity
-                }
-                (Change::MoveGuardian(moved, site), Some((seat, it)))
-                    if moved == seat && is_seated =>
+                (Change::SeatGuardian(it), _) => roster = it.apply(&roster)?.into(),
+                (Change::MoveGuardian(moved, site), Some((_, it)))
+                    if roster.get(moved.index()).is_some_and(|it| it.identity == *identity) =>
                 {
                     *it = site.guardian(it.name.clone(), it.identity)
                 }

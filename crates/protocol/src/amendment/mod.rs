@@ -22,9 +22,9 @@ pub use chain::{Chain, Link};
 use harbormint_crypto::ed25519::PublicKey;
 pub use head::HeadReport;
 pub use line::Line;
-pub use petition::Petition;
+pub use petition::{Petition, Plea};
 pub use rotation::{
-    Act, Dealing, DealingBody, Proposal, RotationStep, RotationTerms, SealedShares,
+    Act, Dealing, DealingBody, Proposal, Resharing, RotationStep, RotationTerms, SealedShares,
 };
 pub use step::{AmendmentStep, Ballot, Endorsement, StagedVersion};
 
@@ -67,10 +67,12 @@ pub enum Change {
     PayFees(Payout),
     /// A reserve with this key, at this URL, has taken over by a signed restart.
     ReplaceReserve(PublicKey, Line),
-    /// The newcomer is to get the seat's key shares. Once it has them it is seated, and the keys are rotated.
-    ReplaceGuardian(Box<Seating>, RotationTerms),
-    /// The newcomer has the seat. All later links are signed by the new roster.
+    /// The next roster is to get its key shares. Once it has them it is seated, and the keys are rotated.
+    ChangeRoster(Box<Seating>, RotationTerms),
+    /// The roster has changed. All later links are signed by the new one.
     SeatGuardian(Box<Seating>),
+    /// These are the keyset's share keys once a guardian is added or removed, as has last been ordered.
+    ReshareKeyset(KeysetId, Arc<KeysetSpec>),
 }
 
 /// Where a guardian is reached. See [`Guardian`](crate::Guardian).
@@ -112,22 +114,25 @@ impl Amendment {
     }
 
     fn is_about_keysets(&self) -> bool {
-        use Change::{ActivateKeyset, AnnounceKeyset, RetireBefore};
-        self.changes
-            .iter()
-            .any(|it| matches!(it, AnnounceKeyset(..) | ActivateKeyset(_) | RetireBefore(_)))
+        use Change::{ActivateKeyset, AnnounceKeyset, ReshareKeyset, RetireBefore};
+        self.changes.iter().any(|it| {
+            matches!(
+                it,
+                AnnounceKeyset(..) | ActivateKeyset(_) | RetireBefore(_) | ReshareKeyset(..)
+            )
+        })
     }
 
-    /// The newcomer that is to get its seat's shares. A later order of new keys overrides that.
+    /// The change of the roster that it orders. A later order of new keys overrides that.
     pub fn replacement(&self) -> Option<&Seating> {
         self.changes.iter().rev().find_map(|change| match change {
-            Change::ReplaceGuardian(seating, _) => Some(Some(&**seating)),
+            Change::ChangeRoster(seating, _) => Some(Some(&**seating)),
             Change::RotateKeys(_) => Some(None),
             _ => None,
         })?
     }
 
-    /// The newcomer that it seats.
+    /// The change of the roster that it makes.
     pub fn seating(&self) -> Option<&Seating> {
         if let [Change::SeatGuardian(seating)] = &self.changes[..] { Some(seating) } else { None }
     }
@@ -135,7 +140,7 @@ impl Amendment {
     /// The terms of the rotation that it orders.
     pub fn rotation(&self) -> Option<RotationTerms> {
         self.changes.iter().rev().find_map(|change| match change {
-            Change::RotateKeys(terms) | Change::ReplaceGuardian(_, terms) => Some(*terms),
+            Change::RotateKeys(terms) | Change::ChangeRoster(_, terms) => Some(*terms),
             _ => None,
         })
     }
@@ -144,7 +149,7 @@ impl Amendment {
     pub fn is_well_formed(&self, n: usize) -> bool {
         let is_sound = |change: &Change| match change {
             Change::MoveGuardian(guardian, _) => guardian.index() < n,
-            Change::RotateKeys(terms) | Change::ReplaceGuardian(_, terms) => {
+            Change::RotateKeys(terms) | Change::ChangeRoster(_, terms) => {
                 terms.note_fee.0.0 <= NOTE_FEE_MAX && terms.notice_s >= NOTICE_S_MIN
             }
             Change::PayFees(payout) => payout.amount > Amount::ZERO,

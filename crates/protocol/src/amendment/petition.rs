@@ -1,44 +1,59 @@
 //! What a newcomer says to the guardians before it has a seat, and so a lane.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_crypto::ed25519::{PublicKey, Signature, SigningKey};
+use harbormint_crypto::{
+    agreement::Disclosure,
+    ed25519::{PublicKey, Signature, SigningKey},
+};
 
 use crate::{Digest, Federation, GuardianId, hash};
 
-/// A newcomer's request for its key shares, or its word that it is ready.
+/// A newcomer's signed word about its key shares.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Petition {
     /// The amendment that names the newcomer.
     pub order: Digest,
     /// It replaces those with lower numbers.
     pub number: u64,
-    /// The t guardians, in ascending order, that are to send the shares. `None` says that it holds them.
-    pub helpers: Option<Vec<GuardianId>>,
+    /// What it says.
+    pub plea: Plea,
     /// The newcomer's.
     pub identity: PublicKey,
     signature: Signature,
 }
 
+/// The first two are for a newcomer that replaces a guardian, and the others for one that is added.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Plea {
+    /// These t guardians, in ascending order, are to send the seat's shares.
+    Ask(Vec<GuardianId>),
+    /// It holds the shares that it has asked for under the same number.
+    Ready,
+    /// All dealings of this attempt have true shares for it.
+    Accept(Digest),
+    /// Lets everybody read the false shares that this dealer has sent it in this attempt.
+    Complain(Digest, GuardianId, Disclosure),
+}
+
 impl Petition {
     /// Signs with the newcomer's identity key.
-    pub fn sign(
-        key: &SigningKey,
-        order: Digest,
-        number: u64,
-        helpers: Option<Vec<GuardianId>>,
-    ) -> Self {
-        let signature = key.sign(&message(order, number, helpers.as_deref()));
-        Self { order, number, helpers, identity: key.public(), signature }
+    pub fn sign(key: &SigningKey, order: Digest, number: u64, plea: Plea) -> Self {
+        let signature = key.sign(&message(order, number, &plea));
+        Self { order, number, plea, identity: key.public(), signature }
     }
 
     /// Whether it is well formed, and signed by the key that it names.
     pub fn verify(&self, federation: &Federation) -> bool {
-        let helpers = self.helpers.as_deref();
-        helpers.is_none_or(|it| federation.is_quorum(it))
-            && self.identity.verify(&message(self.order, self.number, helpers), &self.signature)
+        let is_well_formed = match &self.plea {
+            Plea::Ask(helpers) => federation.is_quorum(helpers),
+            Plea::Complain(_, dealer, _) => dealer.index() < federation.n(),
+            Plea::Ready | Plea::Accept(_) => true,
+        };
+        is_well_formed
+            && self.identity.verify(&message(self.order, self.number, &self.plea), &self.signature)
     }
 }
 
-fn message(order: Digest, number: u64, helpers: Option<&[GuardianId]>) -> [u8; 32] {
-    hash("harbormint/1/petition", &(order, number, helpers)).0
+fn message(order: Digest, number: u64, plea: &Plea) -> [u8; 32] {
+    hash("harbormint/1/petition", &(order, number, plea)).0
 }

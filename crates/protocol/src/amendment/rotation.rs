@@ -6,12 +6,16 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::{
+    Committee,
     agreement::Disclosure,
     bls::EncodedKey,
     ed25519::{PublicKey, Signature},
 };
 
-use crate::{Digest, Federation, GuardianId, KeysetSpec, NoteFee, hash, limits::DENOMINATIONS};
+use crate::{
+    Digest, Federation, GuardianId, KeysetId, KeysetSpec, NoteFee, hash,
+    limits::{DENOMINATIONS, GUARDIANS_MAX, GUARDIANS_MIN},
+};
 
 /// What operators approve in a rotation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -36,7 +40,7 @@ pub struct RotationStep {
 /// What a guardian can do in a rotation.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Act {
-    /// Adds its secrets. The first t dealings add up to the keys.
+    /// Adds its secrets, or shares its shares. The first t dealings make the keys.
     Deal(Arc<Dealing>),
     /// Lets everybody read the false shares that this dealer has sent it.
     Complain(GuardianId, Disclosure),
@@ -77,8 +81,10 @@ pub struct Dealing {
 pub struct DealingBody {
     /// See [`RotationStep::attempt`].
     pub attempt: Digest,
-    /// The number of the roster that it is for.
+    /// The number of the dealer's roster.
     pub roster: u32,
+    /// Without this, its secrets are new, and are shared among that roster.
+    pub reshares: Option<Resharing>,
     /// Whose it is.
     pub dealer: GuardianId,
     /// The public keys of the polynomials' values at 0 to t−1: t for 2^0, t for 2^1, and so on.
@@ -87,8 +93,17 @@ pub struct DealingBody {
     pub proof: (EncodedKey, [u8; 32]),
     /// With each guardian's identity key, it gives the secret that seals that guardian's shares.
     pub ephemeral: PublicKey,
-    /// In roster order.
+    /// In the order of the recipients.
     pub shares: Vec<SealedShares>,
+}
+
+/// Says that a dealing's secrets are the dealer's own shares of a keyset, and are for the next roster.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Resharing {
+    /// Whose shares they are.
+    pub keyset: KeysetId,
+    /// The next roster's keys, in order. Its t is the polynomials' threshold.
+    pub recipients: Vec<PublicKey>,
 }
 
 /// An encrypted scalar for each denomination.
@@ -98,11 +113,15 @@ pub struct SealedShares(pub [[u8; 32]; DENOMINATIONS]);
 impl RotationStep {
     /// Whether it keeps to the limits, and a dealing is signed. Its curve points are not looked at.
     pub(super) fn verify(&self, federation: &Federation) -> bool {
-        let is_listed = |guardian: &GuardianId| guardian.index() < federation.n();
+        let n = federation.n();
         match &self.act {
             Act::Deal(it) => it.body.attempt == self.attempt && it.verify(federation),
-            Act::Complain(dealer, _) | Act::Vote(Proposal::Bar(dealer), _) => is_listed(dealer),
-            Act::Vote(Proposal::Announce(spec), _) => spec.is_well_formed(federation.n()),
+            // The dealers of a resharing may have been one more.
+            Act::Complain(dealer, _) => dealer.index() <= n,
+            Act::Vote(Proposal::Bar(dealer), _) => dealer.index() < n,
+            Act::Vote(Proposal::Announce(spec), _) => {
+                (n - 1..=n + 1).any(|n| spec.is_well_formed(n))
+            }
             Act::Vote(Proposal::Activate | Proposal::Retire | Proposal::DealAgain, _) => true,
             Act::AskForRepair(helpers) | Act::Help(_, helpers, _) => federation.is_quorum(helpers),
         }
@@ -113,14 +132,25 @@ impl Dealing {
     /// Whether it has the right size, and both signatures.
     pub fn verify(&self, federation: &Federation) -> bool {
         let (body, [by_dealer, by_ephemeral]) = (&self.body, &self.signatures);
-        let digest = body.digest().0;
+        let (digest, n) =
+            (body.digest().0, Resharing::recipients(&body.reshares, federation).len());
         body.roster == federation.roster_number()
-            && body.commitments.len() == DENOMINATIONS * federation.t()
-            && body.shares.len() == federation.n()
+            && (GUARDIANS_MIN..=GUARDIANS_MAX).contains(&n)
+            && n.abs_diff(federation.n()) <= 1
+            && body.commitments.len() == DENOMINATIONS * Committee::of(n).quorum()
+            && body.shares.len() == n
             && federation
                 .guardian(body.dealer)
                 .is_some_and(|it| it.identity.verify(&digest, by_dealer))
             && body.ephemeral.verify(&digest, by_ephemeral)
+    }
+}
+
+impl Resharing {
+    /// The keys of those to whom the roster of `dealers` deals, in a resharing or without one.
+    pub fn recipients(this: &Option<Self>, dealers: &Federation) -> Vec<PublicKey> {
+        let own = || dealers.guardians().iter().map(|it| it.identity).collect();
+        this.as_ref().map_or_else(own, |it| it.recipients.clone())
     }
 }
 

@@ -26,6 +26,7 @@ fn signed(body: &DealingBody, signers: [&SigningKey; 2]) -> Act {
 fn a_dealing_has_the_right_size_and_both_signatures() {
     let (point, ephemeral) = (founding_keys(&SMALL).denominations[0].mint, key("ephemeral"));
     let body = DealingBody {
+        reshares: None,
         roster: 0,
         attempt: ATTEMPT,
         dealer: GuardianId(0),
@@ -92,6 +93,8 @@ fn a_ledgers_amendments_bring_their_keysets_and_drop_the_others() {
 
 #[test]
 fn every_program_gives_a_ledger_the_same_room_for_keysets_and_payouts() {
+    use harbormint_protocol::limits::{ROTATIONS_BYTES_MAX, dealings_bytes, keyset_bytes};
     assert_eq!(MINT.federation().unpaid_per_lane_max(), 1632);
-    assert_eq!([&SMALL, &MINT].map(|it| it.federation().rotations_max()), [364, 146]);
+    let rotations_max = |n| ROTATIONS_BYTES_MAX / (dealings_bytes(n) + keyset_bytes(n));
+    assert_eq!([&SMALL, &MINT].map(|it| rotations_max(it.federation().n())), [364, 146]);
 }

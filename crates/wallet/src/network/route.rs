@@ -18,7 +18,7 @@ use futures::{
 };
 use harbormint_client::{
     Answer, Attempt, Config, Error, Issued, Mint, Quorum, Readings,
-    amendments::{follow_gateway, follow_guardians},
+    amendments::{follow_gateway, follow_guardians, follow_resizing},
     gateway::Gateway,
 };
 use harbormint_protocol::{
@@ -170,6 +170,7 @@ impl Sessions {
         let thread = thread::Builder::new().name("quorum".into()).spawn(move || {
             let failed = ready.clone();
             let ran = runtime::without_disk(1, |context| async move {
+                tokio::spawn(follow_resizing(config.clone()));
                 if ready.send(Ok(Quorum::start(context, config))).is_ok() {
                     let _ = stopped.await;
                 }

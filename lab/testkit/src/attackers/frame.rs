@@ -141,7 +141,13 @@ fn accusations(
     mark.head.0[0] ^= 1;
     let sign = |guardian| {
         let (header, statements) = (Header { guardian, mark }, vec![Statement::Refused(refusal)]);
-        Bulletin::sign(&cheat.keys.identity, cheat.federation.id(), header, statements).attested(0)
+        Bulletin::sign(
+            &cheat.keys.identity,
+            cheat.federation.statement_domain(),
+            header,
+            statements,
+        )
+        .attested(0)
     };
     let repeated = vec![sign(cheat.me); cheat.federation.n()];
     let renamed: Vec<_> = cheat.federation.guardian_ids().map(sign).collect();

@@ -26,6 +26,7 @@ pub struct Opening {
 /// Something that a client did or saw.
 ///
 /// What is sent is timed no later than it left, and what is received no earlier than it came.
+/// Guardians are named by their [join numbers](Federation::join_numbers).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Event {
     /// These notes were spent before the run. Only those that the run uses need be listed.

@@ -23,7 +23,7 @@ use super::{
     operators::Operators,
     reserve::RemoteReserve,
     runtime::{Context, Image, Machine, MachineId, Network, Stop},
-    scenario::Scenario,
+    scenario::{Scenario, addresses},
     workers::Workers,
 };
 use crate::{
@@ -31,12 +31,18 @@ use crate::{
     history::Event,
 };
 
-/// Machines 0 to n-1 are the guardians, the next n stand by for their twins, and clients follow.
+/// The first machines are the guardians, as many stand by for their twins, and clients follow.
+///
+/// A guardian is named by its machine, which is its [join number](Federation::join_numbers).
 pub(super) struct Cluster {
     /// As the members know it.
     pub federation: Arc<Federation>,
     /// As a guardian knows it when it starts.
     founded: Federation,
+    /// The guardian in each seat.
+    pub seated: Vec<GuardianId>,
+    /// f, of the smallest roster in the run.
+    faulty_max: usize,
     pub network: Arc<Network>,
     pub reserve: RemoteReserve,
     pub omissions: Omissions,
@@ -91,7 +97,7 @@ impl Cluster {
         dealt: &Dealt,
         log: Log,
     ) -> (Self, Vec<Context>) {
-        let (federation, n) = (Arc::new(dealt.federation.clone()), scenario.n);
+        let (federation, n) = (Arc::new(dealt.federation.clone()), scenario.guardians_ever());
         let network = Network::new(runtime.child("network"));
         let local = LocalReserve::new(dealt.reserve.clone(), &federation);
         let reserve = RemoteReserve::new(local, runtime.child("reserve"));
@@ -123,7 +129,8 @@ impl Cluster {
         let first = machines.len() as MachineId;
         let workers = Workers::start(runtime, &network, &federation, &scenario.workers, first);
         let roster = &federation.charter().guardians;
-        let setup = |(keys, me): (&GuardianKeys, &harbormint_protocol::Guardian)| Setup {
+        // One that is added gets its own keys then.
+        let setup = |(number, keys): (usize, &GuardianKeys)| Setup {
             folder: guardian::Folder::default(),
             run_file: guardian::RunFile::default(),
             federation: federation.clone(),
@@ -132,11 +139,11 @@ impl Cluster {
                 shares: keys.shares.clone(),
             }),
             reserve: reserve.clone(),
-            listen_peers: me.peer_address.parse().expect("it is numeric"),
-            listen_clients: me.client_address.parse().expect("it is numeric"),
+            listen_peers: addresses(number)[0].parse().expect("it is numeric"),
+            listen_clients: addresses(number)[1].parse().expect("it is numeric"),
             peers: None,
             cores: NonZeroUsize::new(2).expect("it is not zero"),
-            workers: workers.list(me),
+            workers: workers.list(roster.get(number)),
             timing: scenario.timing,
             sessions_max: 1024,
             gateways: Vec::new(),
@@ -148,11 +155,14 @@ impl Cluster {
             donate_bytes_per_s: NonZeroU64::new(1 << 20).expect("it is not zero"),
             controls: Controls::new(&federation),
         };
-        let setups = dealt.guardians.iter().zip(roster).cycle().take(2 * n).map(setup).collect();
+        let setups =
+            (0..n).zip(dealt.guardians.iter().cycle()).cycle().take(2 * n).map(setup).collect();
         let (backups, faulty, twins) = (vec![Vec::new(); n], BTreeMap::new(), BTreeMap::new());
         let mut cluster = Self {
             federation,
             founded: dealt.federation.clone(),
+            seated: dealt.federation.guardian_ids().collect(),
+            faulty_max: scenario.faulty_max(),
             network,
             reserve,
             omissions: Omissions::default(),
@@ -195,15 +205,20 @@ impl Cluster {
         self.machines().filter(|&machine| self.is_in_use(machine))
     }
 
+    /// Those on the roster, by their seats.
+    pub fn guardians(&self) -> impl Iterator<Item = GuardianId> + use<> {
+        self.seated.clone().into_iter()
+    }
+
     /// The guardians that must keep every promise.
     pub fn honest(&self) -> impl Iterator<Item = GuardianId> {
-        self.federation.guardian_ids().filter(|id| self.faulty.get(id) != Some(&Faultiness::Cheat))
+        self.guardians().filter(|id| self.faulty.get(id) != Some(&Faultiness::Cheat))
     }
 
     /// The guardians that can be made faulty without there being more than f.
     pub fn expendable(&self) -> impl Iterator<Item = GuardianId> {
-        let has_room = self.faulty.len() < self.federation.f() && self.operators.is_none();
-        self.federation.guardian_ids().filter(move |id| has_room || self.faulty.contains_key(id))
+        let has_room = self.faulty.len() < self.faulty_max && self.operators.is_none();
+        self.guardians().filter(move |id| has_room || self.faulty.contains_key(id))
     }
 
     pub fn setup(&self, guardian: GuardianId) -> &Setup<RemoteReserve> {
@@ -218,8 +233,8 @@ impl Cluster {
 
     /// Whom the guardian that is furthest ahead takes for the leader.
     pub fn leader(&self) -> Option<MachineId> {
-        let statuses = self.federation.guardian_ids().filter_map(|id| self.status(id));
-        Some(statuses.max_by_key(|status| status.height)?.leader?.0)
+        let statuses = self.guardians().filter_map(|id| self.status(id));
+        Some(self.seated.get(statuses.max_by_key(|status| status.height)?.leader?.index())?.0)
     }
 
     /// Starts the guardian on `id`, unless it is running.
@@ -290,17 +305,29 @@ impl Cluster {
         Ok(())
     }
 
-    /// Gives the machine of `seat` to a newcomer with this `identity`.
-    pub fn replace(&mut self, seat: GuardianId, identity: SigningKey) {
-        info!(%seat, "a guardian was replaced");
-        self.stop(seat.0, Stop::PowerCut);
-        self.machine(seat.0).disk.restore(&self.first_disk);
-        self.log.record(Event::LostDisk(seat));
-        self.faulty.retain(|guardian, how| *guardian != seat || *how == Faultiness::Cheat);
-        self.attackers.remove(&seat);
-        self.backups[seat.index()] = vec![self.first_disk.clone()];
-        self.setups[seat.index()].keys = Arc::new(GuardianKeys { identity, shares: [].into() });
-        self.start(seat.0);
+    /// Takes the roster of `next`. The machine of `guardian` goes to a `newcomer`, or else off for good.
+    pub fn reseat(
+        &mut self,
+        next: &Federation,
+        guardian: GuardianId,
+        newcomer: Option<SigningKey>,
+    ) {
+        let numbers = next.join_numbers().into_iter().map(|it| GuardianId(it as u8));
+        let before = std::mem::replace(&mut self.seated, numbers.collect());
+        self.stop(guardian.0, Stop::PowerCut);
+        self.faulty.retain(|it, how| *it != guardian || *how == Faultiness::Cheat);
+        self.attackers.remove(&guardian);
+        let Some(identity) = newcomer else { return info!(%guardian, "a guardian was removed") };
+        if before.contains(&guardian) {
+            info!(%guardian, "a guardian was replaced");
+            self.log.record(Event::LostDisk(guardian));
+        } else {
+            info!(%guardian, "a guardian was added");
+        }
+        self.machine(guardian.0).disk.restore(&self.first_disk);
+        self.backups[guardian.index()] = vec![self.first_disk.clone()];
+        self.setups[guardian.index()].keys = Arc::new(GuardianKeys { identity, shares: [].into() });
+        self.start(guardian.0);
     }
 
     /// Keeps a copy of each guardian's disk.
@@ -351,9 +378,7 @@ impl Cluster {
     pub fn is_untroubled(&self) -> bool {
         let is_live =
             |id| self.status(id).is_some_and(|it| it.phase == Phase::Live && it.height > 0);
-        self.faulty.is_empty()
-            && self.operators.is_none()
-            && self.federation.guardian_ids().all(is_live)
+        self.faulty.is_empty() && self.operators.is_none() && self.guardians().all(is_live)
     }
 
     /// Damages one of `guardian`'s segments, if it has one, and with it a file of its index.
@@ -413,19 +438,23 @@ impl Cluster {
 
     /// Records every proof that honest guardians hold.
     pub fn record_convictions(&self) {
-        for conviction in
-            self.honest().flat_map(|id| self.setups[id.index()].controls.monitor().convictions())
-        {
+        let convictions = |id: GuardianId| {
+            let Setup { controls, federation, .. } = self.setup(id);
+            let numbers = federation.join_numbers();
+            let all = controls.monitor().convictions().into_iter();
+            all.map(move |it| (GuardianId(numbers[it.guardian.index()] as u8), it))
+        };
+        for (culprit, conviction) in self.honest().flat_map(convictions) {
             self.log.record(match &*conviction.misconduct {
                 Misconduct::Statement(proof) => Event::Proof(proof.clone()),
                 Misconduct::Ordering(Evidence::DoubleVote(_) | Evidence::LaterDoubleVote(..))
-                    if self.forgetful.contains(&conviction.guardian) =>
+                    if self.forgetful.contains(&culprit) =>
                 {
-                    info!(guardian = %conviction.guardian, "a forgetful guardian voted twice");
+                    info!(guardian = %culprit, "a forgetful guardian voted twice");
                     continue;
                 }
                 Misconduct::Ordering(_) | Misconduct::Checkpoint(_) | Misconduct::Dealing(_) => {
-                    Event::Convicted(conviction.guardian)
+                    Event::Convicted(culprit)
                 }
             });
         }
@@ -457,7 +486,7 @@ impl Cluster {
 
     /// More than f such mistakes after one power cut would halt the mint for good.
     fn is_wrongly_recovering(&self, guardian: GuardianId) -> bool {
-        guardian.index() < self.federation.n()
+        self.seated.contains(&guardian)
             && self.operators.is_none()
             && self.faulty.get(&guardian).is_none_or(|faultiness| *faultiness == Faultiness::Rotten)
             && self.status(guardian).is_some_and(|status| status.phase == Phase::Recovering)
@@ -476,16 +505,17 @@ impl Cluster {
     }
 
     fn guardian_on(&self, id: MachineId) -> Option<GuardianId> {
-        (usize::from(id) < self.setups.len()).then(|| GuardianId(id % self.federation.n() as u8))
+        (usize::from(id) < self.setups.len()).then(|| GuardianId(id % self.backups.len() as u8))
     }
 
     pub fn twin_of(&self, guardian: GuardianId) -> MachineId {
-        guardian.0 + self.federation.n() as MachineId
+        guardian.0 + self.backups.len() as MachineId
     }
 
     fn is_in_use(&self, id: MachineId) -> bool {
-        self.guardian_on(id)
-            .is_none_or(|guardian| guardian.0 == id || self.twins.contains_key(&guardian))
+        self.guardian_on(id).is_none_or(|guardian| {
+            self.seated.contains(&GuardianId(id)) || self.twins.contains_key(&guardian)
+        })
     }
 }
 

@@ -112,7 +112,11 @@ impl Members {
     ) -> Arc<Self> {
         let client = |context: &Context| {
             let log = log.clone();
-            let tap = move |guardian, direction, frame: &[u8]| {
+            // Right after a change of size, a frame may be put down to a neighbour. Its signature counts.
+            let roster = federation.clone();
+            let tap = move |seat: GuardianId, direction, frame: &[u8]| {
+                let number = roster.join_numbers().get(seat.index()).copied();
+                let guardian = number.map_or(seat, |it| GuardianId(it as u8));
                 log.record(match direction {
                     Direction::Sent => Event::FrameSent(guardian, frame.into()),
                     Direction::Received => Event::FrameReceived(guardian, frame.into()),
@@ -346,13 +350,12 @@ impl Member {
 
     /// Returns which were accepted, once their notes are in the purse.
     async fn submit_all(&mut self, drafts: Vec<Draft>) -> Vec<bool> {
-        let n = self.members.federation.n();
-        let first = self.context.random_range(0..n);
+        let first = self.context.random_range(0..self.members.federation.n());
         let clients: Vec<_> = drafts.iter().map(|_| self.client()).collect();
         let (member, is_race) = (&*self, drafts.len() > 1);
         let submit = |((draft, client), number): ((Draft, Quorum), usize)| async move {
-            let guardian = GuardianId((number % n) as u8);
-            let route = if is_race { Route::Exactly(guardian) } else { Route::Any };
+            let guardian = || GuardianId((number % member.members.federation.n()) as u8);
+            let route = || if is_race { Route::Exactly(guardian()) } else { Route::Any };
             member
                 .members
                 .log
@@ -360,7 +363,7 @@ impl Member {
             let answer = member
                 .persist(|| async {
                     client
-                        .submit_via(member.attested_anew(&client, &draft.request).await?, route)
+                        .submit_via(member.attested_anew(&client, &draft.request).await?, route())
                         .await
                 })
                 .await;

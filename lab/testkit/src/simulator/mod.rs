@@ -41,7 +41,7 @@ pub use self::{
     keeper::ReserveMishap,
     omissions::Omission,
     ordeal::Ordeal,
-    scenario::Scenario,
+    scenario::{RosterChange, Scenario},
     sweep::{Sweep, sweep},
 };
 use self::{coverage::Listener, run::Run};

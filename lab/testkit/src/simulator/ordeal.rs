@@ -70,6 +70,8 @@ pub enum Ordeal {
     Rotations,
     /// The same while guardians are replaced, but for twins and joint rollbacks.
     Replacements,
+    /// The same, and guardians are added and removed, with one rotation before at most.
+    Resizings,
 }
 
 impl Ordeal {
@@ -90,6 +92,14 @@ impl Ordeal {
                 scenario.faults.push(Fault::CrashOne);
                 scenario.reserve_mishaps.clear();
                 scenario.with_replacements(seed, 1.0)
+            }
+            Self::Resizings => {
+                let mut scenario = Self::Replacements.draw(seed);
+                scenario.n += [0, 1, 0, 2][seed as usize % 4] * usize::from(scenario.n < 7);
+                scenario.rotations.truncate(1);
+                let mut scenario = scenario.with_replacements(seed, 0.5).with_resizings(seed, 1.0);
+                scenario.rotations.drain(..usize::from(!seed.is_multiple_of(3)));
+                scenario
             }
             Self::Fees => Scenario { note_fee: NoteFee(Amount(1)), ..Scenario::draw(seed) },
             Self::RestoredReserve => Scenario { starts_calm: true, ..Scenario::draw(seed) }

@@ -45,8 +45,9 @@ pub fn start(
 
 impl Prober {
     async fn converse(&self, context: &mut Context) -> Option<()> {
-        let (namespace, public) =
-            (self.federation.id().0, self.federation.guardian(self.guardian)?);
+        let roster = self.federation.under_each_roster().next()?;
+        let seat = roster.join_numbers().iter().position(|it| *it == self.guardian.index())?;
+        let (namespace, public) = (roster.id().0, &roster.guardians()[seat]);
         let (dialer, bytes_max) = (context.child("dial"), FRAME_BYTES_MAX as u32);
         let dial =
             session::dial(dialer, &namespace, &public.client_address, public.identity, bytes_max);

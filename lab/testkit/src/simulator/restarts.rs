@@ -42,10 +42,9 @@ impl Storm<'_> {
         cluster.running().collect::<Vec<_>>().into_iter().for_each(|id| cluster.stop(id, how));
         self.agenda.retain(|(_, step)| !matches!(step, Step::Start(_)));
 
-        let (n, f) = (cluster.federation.n(), cluster.federation.f());
-        let count = self.rng.random_range(0..=f);
-        let late = (0..n as MachineId).sample(&mut self.rng, count);
-        for machine in 0..2 * n as MachineId {
+        let count = self.rng.random_range(0..=cluster.federation.f());
+        let late = cluster.guardians().map(|it| it.0).sample(&mut self.rng, count);
+        for machine in 0..2 * self.scenario.guardians_ever() as MachineId {
             let soon = Duration::from_millis(self.rng.random_range(0..100));
             self.later(if late.contains(&machine) { LATE } else { soon }, Step::Start(machine));
         }

@@ -1,29 +1,30 @@
-//! Operators who order rotations of the keys at set times, some with a new guardian,
+//! Operators who order rotations of the keys at set times, some with a change of the roster,
 //! whatever else goes on.
 
 use std::time::Duration;
 
-use harbormint_protocol::{
-    Amendment, Ballot, Change, Digest, GuardianId, RotationTerms, limits::NOTICE_S_MIN,
-};
+use harbormint_protocol::{Amendment, Ballot, Change, Digest, RotationTerms, limits::NOTICE_S_MIN};
 
-use super::{cluster::Cluster, replacements::Newcomer};
+use super::{cluster::Cluster, replacements::Reseating, scenario::RosterChange};
 
 /// How often they hand in their ballots, which a guardian forgets when it stops.
 const REMINDER_INTERVAL: Duration = Duration::from_millis(500);
 
+/// How long they let a cheat hold up a change of size, before they replace it as the guide says.
+const RESHARING_PATIENCE: Duration = Duration::from_secs(40);
+
 pub(super) struct Rotations {
-    /// When each is due, from the start of the storm, and whom it replaces.
-    times: Vec<(Duration, Option<GuardianId>)>,
-    newcomer: Option<Newcomer>,
+    /// When each is due, from the start of the storm, and how it changes the roster.
+    times: Vec<(Duration, Option<RosterChange>)>,
+    reseating: Option<Reseating>,
     storm_began: Option<Duration>,
     /// The head of the chain when they last handed in their ballots, and when that was.
     reminded: Option<(Digest, Duration)>,
 }
 
 impl Rotations {
-    pub fn new(times: Vec<(Duration, Option<GuardianId>)>) -> Self {
-        Self { times, newcomer: None, storm_began: None, reminded: None }
+    pub fn new(times: Vec<(Duration, Option<RosterChange>)>) -> Self {
+        Self { times, reseating: None, storm_began: None, reminded: None }
     }
 
     pub fn begin(&mut self, now: Duration) {
@@ -35,7 +36,7 @@ impl Rotations {
         let Some(began) = self.storm_began.filter(|_| !self.times.is_empty()) else {
             return Ok(());
         };
-        self.newcomer.take_if(|it| it.advance(cluster, now));
+        self.reseating.take_if(|it| it.advance(cluster, now));
         let federation = &cluster.federation;
         for guardian in cluster.honest() {
             let chain = cluster.setup(guardian).federation.amendments();
@@ -46,13 +47,21 @@ impl Rotations {
         }
         let (chain, mint) = (federation.amendments(), federation.id());
         let ordered = chain.0.iter().filter_map(|link| link.amendment.rotation()).count();
-        let Some((_, leaver)) = self.times.get(ordered).filter(|(at, _)| began + *at <= now) else {
-            return Ok(());
-        };
-        let is_ordered = |it: &Newcomer| it.is_ordered(federation);
-        if self.newcomer.as_ref().is_some_and(is_ordered) {
+        if let Some(reseating) =
+            self.reseating.as_ref().filter(|it| it.order_in(federation).is_some())
+        {
+            let is_late = self.reminded.is_some_and(|(_, at)| now > at + RESHARING_PATIENCE);
+            if let Some(seat) = reseating.obstructor(cluster).filter(|_| is_late) {
+                tracing::info!(%seat, "a cheat that holds up a change of size is replaced first");
+                let steps = [Some(RosterChange::Replace(seat)), self.times[ordered - 1].1];
+                self.times.splice(ordered..ordered, steps.map(|it| (Duration::ZERO, it)));
+                self.reseating = None;
+            }
             return Ok(());
         }
+        let Some((_, change)) = self.times.get(ordered).filter(|(at, _)| began + *at <= now) else {
+            return Ok(());
+        };
         let previous = chain.head(mint);
         if self.reminded.is_some_and(|(head, at)| head == previous && now < at + REMINDER_INTERVAL)
         {
@@ -61,26 +70,36 @@ impl Rotations {
         self.reminded = Some((previous, now));
         let note_fee = federation.charter().note_fee;
         let terms = RotationTerms { note_fee, notice_s: NOTICE_S_MIN, overlap_s: ordered as u32 };
-        let change = match leaver {
-            Some(seat) => {
-                self.newcomer.get_or_insert_with(|| Newcomer::draw(federation, *seat)).order(terms)
+        let change = match change {
+            Some(it) => {
+                self.reseating.get_or_insert_with(|| Reseating::draw(cluster, *it)).order(terms)
             }
             None => Change::RotateKeys(terms),
         };
         let order = Amendment { previous, changes: vec![change] };
-        for operator in federation.guardian_ids() {
+        for (seat, operator) in federation.guardian_ids().zip(cluster.guardians()) {
             let (key, number) = (&cluster.setup(operator).keys.identity, chain.0.len() as u64);
-            let ballot = Ballot::sign(key, mint, operator, number, Some(order.clone()));
+            let ballot = Ballot::sign(key, mint, seat, number, Some(order.clone()));
             cluster.setup(operator).controls.hand_in(ballot);
         }
         Ok(())
+    }
+
+    /// How many orders are still to be given, up to the last change of size. `None` once it has its seating.
+    pub fn steps_to_last_size(&self, cluster: &Cluster) -> Option<usize> {
+        let resizes =
+            |it: &(_, _)| matches!(it.1, Some(RosterChange::Add(_) | RosterChange::Remove(_)));
+        let steps = self.times.iter().rposition(resizes)? + 1;
+        let chain = cluster.federation.amendments();
+        let ordered = chain.0.iter().filter_map(|link| link.amendment.rotation()).count();
+        (ordered < steps || self.reseating.is_some()).then(|| steps - ordered)
     }
 
     /// Whether all have been ordered, and the last has retired the keys before it.
     pub fn are_over(&self, cluster: &Cluster) -> bool {
         let chain = cluster.federation.amendments();
         chain.0.iter().filter_map(|link| link.amendment.rotation()).count() == self.times.len()
-            && self.newcomer.is_none()
+            && self.reseating.is_none()
             && matches!(chain.changes().next_back(), None | Some(Change::RetireBefore(_)))
     }
 }

@@ -61,7 +61,7 @@ impl Run {
         );
         let probe =
             |guardian| prober::start(&clients[0], &cluster.federation, guardian, log.clone());
-        let last_words = cluster.federation.guardian_ids().map(probe).collect();
+        let last_words = (0..scenario.guardians_ever() as u8).map(GuardianId).map(probe).collect();
         let keeper = (!scenario.reserve_mishaps.is_empty()).then(|| {
             let rng = ChaCha8Rng::from_rng(&mut runtime.child("keeper"));
             Keeper::new(scenario, cluster.reserve.local.clone(), rng)
@@ -91,6 +91,11 @@ impl Run {
             self.finish_actions_in_traffic(gap).await?;
         }
         self.finish_actions().await?;
+        while let steps @ Some(_) = self.rotations.steps_to_last_size(&self.cluster) {
+            let has_moved =
+                |run: &mut Self| run.rotations.steps_to_last_size(&run.cluster) != steps;
+            self.wait("the next step towards another size", has_moved).await?;
+        }
         self.wait("the keys to be rotated", |run| run.rotations.are_over(&run.cluster)).await?;
 
         // The mint must take new work, and every note's past must still be there.
@@ -280,7 +285,7 @@ impl Run {
             ),
             None => format!("  guardian {guardian}: off\n"),
         };
-        let lines: String = self.cluster.federation.guardian_ids().map(line).collect();
+        let lines: String = self.cluster.guardians().map(line).collect();
         let actions: Vec<_> = self.actions.iter().map(|(action, _)| action).collect();
         format!("{lines}  unfinished: {actions:?}")
     }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use harbormint_ordering::Timing;
-use harbormint_protocol::{Dealt, EpochRules, GuardianId, NoteFee, encode};
+use harbormint_protocol::{Dealt, EpochRules, GuardianId, NoteFee, encode, limits::GUARDIANS_MIN};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -22,7 +22,7 @@ use crate::attackers::{Attack, Orders};
 /// One run's federation, network, load and kinds of fault.
 #[derive(Clone, Debug)]
 pub struct Scenario {
-    /// How many guardians there are.
+    /// How many guardians there are at first.
     pub n: usize,
     /// Tiny, so that every run seals, checkpoints and prunes.
     pub epochs: EpochRules,
@@ -64,10 +64,21 @@ pub struct Scenario {
     pub traffic_gap: Option<Duration>,
     /// The guardian of each worker.
     pub workers: Vec<GuardianId>,
-    /// When operators order new keys, from the start of the storm, and whom they replace with that.
-    pub rotations: Vec<(Duration, Option<GuardianId>)>,
+    /// When operators order new keys, from the start of the storm, and how they change the roster with that.
+    pub rotations: Vec<(Duration, Option<RosterChange>)>,
     /// The guardians that cheat, at most f. They go on until every honest guardian is live again.
     pub cheats: BTreeMap<GuardianId, Orders>,
+}
+
+/// A change of the roster. Leavers are named by the seat that they then have.
+#[derive(Clone, Copy, Debug)]
+pub enum RosterChange {
+    /// A newcomer takes the seat and its machine.
+    Replace(GuardianId),
+    /// A further guardian comes, on this machine.
+    Add(GuardianId),
+    /// The seat's guardian leaves, and its machine is switched off.
+    Remove(GuardianId),
 }
 
 /// A machine's wall clock is set forward or back by up to a day.
@@ -111,16 +122,66 @@ impl Scenario {
             .with_workers(seed, 0.2)
             .with_rotations(seed, 0.1)
             .with_replacements(seed, 0.4)
+            .with_resizings(seed, 0.3)
+    }
+
+    /// The same, with this `chance` that guardians are then added or removed, if the keys are rotated
+    /// and no fault is in the way of that.
+    pub(super) fn with_resizings(mut self, seed: u64, chance: f64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(51);
+        let Some(&(mut at, _)) = self.rotations.last() else { return self };
+        if !self.may_change_roster() || !rng.random_bool(chance) {
+            return self;
+        }
+        let mut n = self.n;
+        for _ in 0..rng.random_range(1..=2) {
+            let may_shrink = n > GUARDIANS_MIN && (n - 2) / 3 >= self.cheats.len();
+            let change = if may_shrink && rng.random_bool(0.6) {
+                n -= 1;
+                RosterChange::Remove(GuardianId(rng.random_range(0..=n as u8)))
+            } else {
+                n += 1;
+                RosterChange::Add(GuardianId(self.guardians_ever() as u8))
+            };
+            at = rng.random_range(at..=(at + self.storm) / 2);
+            self.rotations.push((at, Some(change)));
+        }
+        self
+    }
+
+    /// The founders, and those that are added.
+    pub(super) fn guardians_ever(&self) -> usize {
+        let is_added = |it: &&(_, _)| matches!(it.1, Some(RosterChange::Add(_)));
+        self.n + self.rotations.iter().filter(is_added).count()
+    }
+
+    /// How many faulty guardians the smallest of its rosters bears.
+    pub(super) fn faulty_max(&self) -> usize {
+        let sizes = self.rotations.iter().scan(self.n, |n, (_, change)| {
+            match change {
+                Some(RosterChange::Add(_)) => *n += 1,
+                Some(RosterChange::Remove(_)) => *n -= 1,
+                Some(RosterChange::Replace(_)) | None => {}
+            }
+            Some(*n)
+        });
+        (sizes.fold(self.n, usize::min) - 1) / 3
+    }
+
+    fn may_change_roster(&self) -> bool {
+        !self.faults.iter().any(Fault::keeps_a_copy) && self.reserve_mishaps.is_empty()
     }
 
     /// The same, with this `chance` that each rotation replaces a guardian, if no fault is in the way of that.
     pub(super) fn with_replacements(mut self, seed: u64, chance: f64) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(50);
-        if !self.faults.iter().any(Fault::keeps_a_copy) && self.reserve_mishaps.is_empty() {
-            for (_, leaver) in &mut self.rotations {
-                *leaver =
+        if self.may_change_roster() {
+            for (_, change) in &mut self.rotations {
+                let leaver =
                     rng.random_bool(chance).then(|| GuardianId(rng.random_range(0..self.n as u8)));
+                *change = leaver.map(RosterChange::Replace);
             }
         }
         self
@@ -298,8 +359,7 @@ impl Scenario {
                 charter.epochs = self.epochs;
                 charter.note_fee = self.note_fee;
                 for (number, guardian) in charter.guardians.iter_mut().enumerate() {
-                    guardian.peer_address = format!("10.0.{number}.1:1");
-                    guardian.client_address = format!("10.0.{number}.1:2");
+                    [guardian.peer_address, guardian.client_address] = addresses(number);
                 }
             });
             Arc::new(dealt.expect("the size is allowed"))
@@ -307,6 +367,11 @@ impl Scenario {
         let mut known = DEALT.lock().unwrap_or_else(PoisonError::into_inner);
         known.entry(encode(&(self.n, self.epochs, self.note_fee))).or_insert_with(deal).clone()
     }
+}
+
+/// Where the guardian on this machine listens for peers, and for clients.
+pub(super) fn addresses(machine: usize) -> [String; 2] {
+    [1, 2].map(|port| format!("10.0.{machine}.1:{port}"))
 }
 
 fn draw_cheats(rng: &mut ChaCha8Rng, n: usize) -> BTreeMap<GuardianId, Orders> {

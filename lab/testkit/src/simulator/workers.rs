@@ -51,9 +51,13 @@ impl Workers {
         Self { all, network: network.clone(), rng }
     }
 
-    /// The list of the guardian with this identity.
-    pub fn list(&self, guardian: &harbormint_protocol::Guardian) -> watch::Receiver<WorkerList> {
-        let own = self.all.iter().filter(|(_, remote)| remote.guardian == guardian.identity);
+    /// The list of the guardian with this identity. Only founders have workers.
+    pub fn list(
+        &self,
+        founder: Option<&harbormint_protocol::Guardian>,
+    ) -> watch::Receiver<WorkerList> {
+        let identity = founder.map(|it| it.identity);
+        let own = self.all.iter().filter(|(_, remote)| Some(remote.guardian) == identity);
         let list = own.map(|(machine, it)| (it.key.public(), machine.id.to_string().into()));
         watch::channel(list.collect()).1
     }

@@ -161,14 +161,14 @@ async fn order(world: &World, change: Change) -> Digest {
 async fn get_ready(world: &World, helpers: [u8; 3]) -> SigningKey {
     let rng = &mut ChaCha8Rng::seed_from_u64(1);
     let (key, seating) = Dealt::newcomer(&world.federation, GuardianId(LEAVER), rng);
-    let order = order(world, Change::ReplaceGuardian(seating.into(), terms())).await;
+    let order = order(world, Change::ChangeRoster(seating.into(), terms())).await;
     let controls = &world.setups[usize::from(CHEAT)].controls;
     let is = |so: &dyn Fn(&Replacement) -> bool| {
         controls.monitor().amendments().replacements.current.as_ref().is_none_or(so)
     };
-    controls.petition(Petition::sign(&key, order, 1, Some(helpers.map(GuardianId).to_vec())));
+    controls.petition(Petition::sign(&key, order, 1, Plea::Ask(helpers.map(GuardianId).to_vec())));
     until(world, async || is(&|it| inherit(&world.federation, it, &key).is_some())).await;
-    controls.petition(Petition::sign(&key, order, 1, None));
+    controls.petition(Petition::sign(&key, order, 1, Plea::Ready));
     until(world, async || is(&|it| it.is_ready)).await;
     key
 }

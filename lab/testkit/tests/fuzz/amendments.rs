@@ -5,7 +5,7 @@ use std::sync::Arc;
 use harbormint_ceremony::rotation::{Commitments, FalseDealing, deal};
 use harbormint_protocol::{
     Account, Act, Amendment, AmendmentStep, Amount, Ballot, Change, Dealt, Digest, Disclosure,
-    Endorsement, GuardianId, Link, NoteFee, Payout, Petition, Proposal, RotationStep,
+    Endorsement, GuardianId, Link, NoteFee, Payout, Petition, Plea, Proposal, RotationStep,
     RotationTerms, Seating, StagedVersion, WindDown,
 };
 use rand::SeedableRng;
@@ -26,7 +26,7 @@ fn by_operators() -> Amendment {
         Change::MoveReserve(line()),
         Change::WindDown(WindDown { notice: line(), successor: Some(line()) }),
         Change::RotateKeys(TERMS),
-        Change::ReplaceGuardian(seating(), TERMS),
+        Change::ChangeRoster(seating(), TERMS),
         Change::PayFees(Payout { account: Account([1; 32]), amount: Amount(2) }),
     ];
     Amendment { previous: Digest(federation().id().0), changes }
@@ -42,8 +42,14 @@ fn links() {
         Link { endorsements: keys.map(sign).collect(), amendment }
     };
     let spec = Arc::new(federation().keyset_specs()[0].clone());
-    let of_keys = [Change::ActivateKeyset(spec.id()), Change::AnnounceKeyset(spec, TERMS.note_fee)];
-    let alone = of_keys.into_iter().chain([Change::SeatGuardian(seating())]);
+    let of_keys = [
+        Change::ActivateKeyset(spec.id()),
+        Change::ReshareKeyset(spec.id(), spec.clone()),
+        Change::AnnounceKeyset(spec, TERMS.note_fee),
+    ];
+    let further = Seating::Add(seating().newcomer().unwrap().clone()).into();
+    let seatings = [seating(), further, Seating::Remove(GuardianId(1)).into()];
+    let alone = of_keys.into_iter().chain(seatings.map(Change::SeatGuardian));
     let alone = alone.map(|change| Amendment { changes: vec![change], ..by_operators() });
     let seeds = Vec::from_iter(alone.chain([by_operators()]).map(endorsed));
     target("amendment's link", seeds.clone()).fewer(10).check_every(50).run(
@@ -65,7 +71,7 @@ fn steps() {
     let dealing = Arc::new(dealing.unwrap());
     let disclosure = Disclosure::new(key, &dealing.body.ephemeral).unwrap();
     let helpers = Vec::from_iter(federation().guardian_ids().skip(federation().f()));
-    let petition = Petition::sign(key, attempt, 1, Some(helpers.clone()));
+    let petition = Petition::sign(key, attempt, 1, Plea::Ask(helpers.clone()));
     let of_newcomers = [
         AmendmentStep::Petition(petition.clone()),
         AmendmentStep::Pieces(attempt, 1, vec![dealing.body.shares[0].clone()].into()),
@@ -103,7 +109,7 @@ fn steps() {
                     assert_eq!(proof.culprit(federation()), None);
                 }
                 AmendmentStep::Petition(other) if other.identity == petition.identity => {
-                    assert!(!is_valid || other.helpers == petition.helpers);
+                    assert!(!is_valid || other.plea == petition.plea);
                 }
                 _ => {}
             }

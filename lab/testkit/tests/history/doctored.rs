@@ -1,10 +1,12 @@
 //! Each test adds one wrong to a sound day.
 
 use harbormint_protocol::*;
-use harbormint_testkit::history::{Effort, Event, Promise, Promise::*};
+use harbormint_testkit::history::{Effort, Event, Promise, Promise::*, Recorder};
+use rand_chacha::ChaCha20Rng;
+use rand_core::SeedableRng;
 
 use crate::{
-    mint::{DEALT, Mint, TICK_US, id, shares, signatures},
+    mint::{DEALT, Mint, OPENING, TICK_US, id, shares, signatures},
     sound_day,
 };
 
@@ -133,6 +135,37 @@ fn a_retry_gets_other_shares() {
         mint.say(0, shares(0, &request));
         mint.say(0, shares(1, &request));
     });
+}
+
+#[test]
+fn a_share_is_given_under_no_known_key() {
+    let mut mint = sound_day();
+    let request = mint.reissue();
+    mint.accept(&request);
+    mint.close();
+
+    // A fifth guardian is seated, and no keyset has been reshared for it.
+    let (grown, rng) = (DEALT.federation.clone(), &mut ChaCha20Rng::seed_from_u64(2));
+    let newcomer = Dealt::newcomer(&grown, GuardianId(0), rng).1.newcomer().unwrap().clone();
+    let changes = vec![Change::SeatGuardian(Seating::Add(newcomer).into())];
+    let amendment = Amendment { previous: Digest(grown.id().0), changes };
+    let endorse = |(seat, keys): (_, &GuardianKeys)| {
+        Endorsement::sign(&keys.identity, grown.id(), seat, amendment.id())
+    };
+    let endorsements = grown.guardian_ids().zip(&DEALT.guardians).map(endorse).collect();
+    grown.follow(&[Link { amendment, endorsements }]);
+    let check = |mint: &Mint| {
+        let history = mint.write_to(Recorder::in_memory(grown.clone().into(), OPENING));
+        history.check(Effort::Full).unwrap()
+    };
+    assert!(check(&mint).passed(), "{}", check(&mint));
+
+    let key = &DEALT.guardians[3].identity;
+    let header = Header { guardian: grown.find(&key.public()).unwrap(), mark: mint.mark };
+    let share = Bulletin::sign(key, grown.statement_domain(), header, vec![shares(3, &request)]);
+    let frame = encode(&Reply::Bulletin(share.into_bulletin()));
+    mint.events.push(Event::FrameReceived(GuardianId(3), frame));
+    assert!(check(&mint).breaches.keys().eq(&[Collectable]), "{}", check(&mint));
 }
 
 #[test]

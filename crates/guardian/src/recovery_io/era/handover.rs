@@ -120,8 +120,20 @@ impl EraFile {
             } else {
                 EraEnd::Handover
             };
-            ordering::hand_over(context.child("handover"), quarantine, (height, end), is_new_voter)
+            // Blocks have a lane for each guardian, so an engine of another size can read none of them.
+            let is_unreadable =
+                eras.has_resized_since(height) && end != EraEnd::HandoverAtCheckpoint;
+            for end in
+                [end].into_iter().chain(is_unreadable.then_some(EraEnd::HandoverAtCheckpoint))
+            {
+                ordering::hand_over(
+                    context.child("handover"),
+                    quarantine,
+                    (height, end),
+                    is_new_voter,
+                )
                 .await?;
+            }
             register
                 .set(context, Saved { eras: eras.clone(), answered_height, handover: None })
                 .await?;

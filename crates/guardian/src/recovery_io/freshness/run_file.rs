@@ -4,6 +4,7 @@
 //! file names can start without anybody else. A reboot takes the file.
 
 use std::{
+    fmt::Display,
     fs::{self, DirBuilder, File},
     io,
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt},
@@ -13,7 +14,7 @@ use std::{
 
 use commonware_utils::sync::Mutex;
 use harbormint_ordering::LastVotes;
-use harbormint_protocol::{FederationId, GuardianId, decode, encode};
+use harbormint_protocol::{FederationId, decode, encode};
 use harbormint_recovery::folder::{Run, RunNote};
 
 use crate::Error;
@@ -45,7 +46,7 @@ impl RunFile {
     pub fn open(
         folder: &Path,
         data: &Path,
-        (federation, guardian): (FederationId, GuardianId),
+        (federation, guardian): (FederationId, impl Display),
     ) -> io::Result<Self> {
         let refuse = |why| Err(io::Error::other(why));
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
@@ -152,7 +153,7 @@ mod tests {
     use super::*;
 
     fn open(folder: &Path, data: &Path, guardian: u8) -> io::Result<RunFile> {
-        RunFile::open(folder, data, (FederationId([1; 32]), GuardianId(guardian)))
+        RunFile::open(folder, data, (FederationId([1; 32]), guardian))
     }
 
     #[test]

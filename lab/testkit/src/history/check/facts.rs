@@ -13,9 +13,9 @@ use harbormint_protocol::{
 };
 
 use super::{
-    Guardians, Key, Moment, bit,
+    Guardians, Key, Moment, Roster, Size, bit,
     cheats::Spell,
-    faults, key, quorum,
+    key,
     sent::{Sample, Sent, record_key},
 };
 use crate::history::{Books, Event, RecordError, record::Chunk};
@@ -48,7 +48,7 @@ facts! {
     sent: Sent,
     sightings: Sighting,
     /// The shares of requests in the sample, and under `None` their blind signatures.
-    sampled_points: ((RequestId, Option<GuardianId>, Vec<EncodedPoint>), Moment),
+    sampled_points: ((RequestId, Option<Sharer>, Vec<EncodedPoint>), Moment),
     /// Every blind signature.
     issued_points: Key,
     marks: (GuardianId, Moment, LedgerHead),
@@ -70,11 +70,16 @@ facts! {
     closings: (Header, Moment, Books),
 }
 
+/// A guardian, and the [roster](Size::roster) whose keys check its shares.
+pub type Sharer = (GuardianId, u16);
+
 /// Something that was learnt about a request.
 pub struct Sighting {
     pub id: RequestId,
     pub at: Moment,
     pub signers: Guardians,
+    /// That of the signers' roster.
+    pub size: Size,
     pub said: Said,
 }
 
@@ -117,6 +122,9 @@ pub struct Belief {
 
 struct Reader<'a> {
     federation: &'a Federation,
+    rosters: &'a [Roster],
+    /// That of the last signature that it has verified, or else the newest.
+    roster: &'a Roster,
     sample: Sample,
     now: Moment,
     /// Many answers come out of one bulletin, whose signature need be verified only once.
@@ -126,14 +134,22 @@ struct Reader<'a> {
 
 impl Facts {
     pub fn read(
-        federation: &Federation,
+        rosters: &[Roster],
         part: u16,
         sample: Sample,
         chunk: &Chunk,
     ) -> Result<Self, RecordError> {
         let now = Moment { part, time_us: 0 };
-        let mut reader =
-            Reader { federation, sample, now, bulletins: HashMap::new(), facts: Self::default() };
+        let (roster, federation) = (&rosters[0], &rosters[0].federation);
+        let mut reader = Reader {
+            federation,
+            rosters,
+            roster,
+            sample,
+            now,
+            bulletins: HashMap::new(),
+            facts: Self::default(),
+        };
         chunk.for_each(|time_us, event| {
             reader.now.time_us = time_us;
             reader.event(event);
@@ -142,7 +158,7 @@ impl Facts {
     }
 }
 
-impl Reader<'_> {
+impl<'a> Reader<'a> {
     fn event(&mut self, event: Event) {
         let (facts, now) = (&mut self.facts, self.now);
         match event {
@@ -172,12 +188,9 @@ impl Reader<'_> {
             }
             Event::FrameReceived(from, frame) => self.reply(from, &frame),
             Event::Proof(proof) => {
-                facts.convictions.extend(
-                    self.federation
-                        .under_each_roster()
-                        .find_map(|it| proof.culprit(&it))
-                        .map(|g| (g, proof.offence())),
-                );
+                let culprit = |it: &Roster| Some(it.guardian(proof.culprit(&it.federation)?));
+                let culprit = self.rosters.iter().find_map(culprit);
+                facts.convictions.extend(culprit.map(|it| (it, proof.offence())));
             }
             Event::Convicted(guardian) => {
                 facts.convictions.push((guardian, "evidence from ordering"))
@@ -193,7 +206,7 @@ impl Reader<'_> {
             Event::ReserveOut(id, payout) => facts.reserve_out.push((now.part, id, payout)),
             Event::Closing { attested, books } => {
                 if self.attested(&attested) {
-                    self.facts.closings.push((attested.attestation.header, now, books));
+                    self.facts.closings.push((self.named(attested.attestation.header), now, books));
                 }
             }
         }
@@ -202,7 +215,7 @@ impl Reader<'_> {
     fn request(&mut self, request: Arc<Request>, suspect: bool) {
         let mut sent = Sent::new(self.federation, request.clone(), self.now, suspect, self.sample);
         if let Inputs::Deposit(deposit) = &request.inputs
-            && self.signers(deposit, quorum(self.federation)).is_none()
+            && self.signers(deposit, Size::quorum).is_none()
         {
             sent.flaw = Some("has a deposit that no quorum attested");
         }
@@ -220,10 +233,10 @@ impl Reader<'_> {
     }
 
     fn outcome(&mut self, outcome: &Outcome, signatures: Vec<EncodedPoint>) {
-        let (id, federation) = (outcome.id(), self.federation);
+        let id = outcome.id();
         let (signers, statement) = match outcome {
-            Outcome::Accepted(c) => (self.signers(c, quorum(federation)), c.fact.statement()),
-            Outcome::Refused(c) => (self.signers(c, faults(federation) + 1), c.fact.statement()),
+            Outcome::Accepted(c) => (self.signers(c, Size::quorum), c.fact.statement()),
+            Outcome::Refused(c) => (self.signers(c, |it| it.faults() + 1), c.fact.statement()),
         };
         match signers {
             Some(signers) => self.statement(signers, &statement),
@@ -243,16 +256,18 @@ impl Reader<'_> {
     fn reply(&mut self, from: GuardianId, frame: &[u8]) {
         let bulletin = match decode(frame) {
             Ok(Reply::Notices(_)) => return,
-            Ok(Reply::Bulletin(bulletin)) => {
-                self.federation.under_each_roster().find_map(|it| bulletin.clone().open(&it))
-            }
+            Ok(Reply::Bulletin(bulletin)) => self
+                .rosters
+                .iter()
+                .find_map(|it| Some((it, bulletin.clone().open(&it.federation)?))),
             Err(_) => None,
         };
-        let Some(bulletin) = bulletin else {
+        let Some((roster, bulletin)) = bulletin else {
             let what = format!("a frame from guardian {from}");
             return self.facts.unsigned.push((Some((from, self.now)), what));
         };
-        let header = bulletin.header();
+        self.roster = roster;
+        let header = self.named(bulletin.header());
         self.header(header);
         for statement in bulletin.statements() {
             self.beyond_header(header, statement);
@@ -264,7 +279,7 @@ impl Reader<'_> {
         let (guardian, is_signed) =
             (attestation.guardian(), self.is_signed(attestation, statement));
         if is_signed {
-            self.statement(bit(guardian), statement);
+            self.statement(bit(self.roster.guardian(guardian)), statement);
         } else {
             self.facts
                 .unsigned
@@ -273,43 +288,53 @@ impl Reader<'_> {
         is_signed
     }
 
-    /// Who signed `certificate`, if at least `needed` did.
+    /// Who signed `certificate`, if as many did as are `needed` of one size.
     fn signers<F: Fact>(
         &mut self,
         certificate: &Certificate<F>,
-        needed: usize,
+        needed: fn(Size) -> usize,
     ) -> Option<Guardians> {
         let statement = certificate.fact.statement();
-        let good = certificate.attestations.iter().filter(|a| self.is_signed(a, &statement));
-        let signers = good.fold(0, |signers, attestation| signers | bit(attestation.guardian()));
-        (signers.count_ones() as usize >= needed).then_some(signers)
+        let (mut signers, mut size) = (0, None);
+        for attestation in &certificate.attestations {
+            if self.is_signed(attestation, &statement) {
+                (*size.get_or_insert(self.roster.size) == self.roster.size).then_some(())?;
+                signers |= bit(self.roster.guardian(attestation.guardian()));
+            }
+        }
+        (signers.count_ones() as usize >= needed(size?)).then_some(signers)
     }
 
     fn is_signed(&mut self, attestation: &Attestation, statement: &Statement) -> bool {
-        self.federation
-            .under_each_roster()
-            .any(|roster| self.is_signed_in(&roster, attestation, statement))
+        self.rosters.iter().any(|roster| self.is_signed_in(roster, attestation, statement))
     }
 
     fn is_signed_in(
         &mut self,
-        roster: &Federation,
+        roster: &'a Roster,
         attestation: &Attestation,
         statement: &Statement,
     ) -> bool {
-        let Some(signed) = attestation.signed(roster, statement) else { return false };
+        let Some(signed) = attestation.signed(&roster.federation, statement) else { return false };
         let mut is_new = false;
         let is_valid = *self.bulletins.entry(signed).or_insert_with(|| {
             is_new = true;
             signed.key.verify(&signed.message, &signed.signature)
         });
         if is_valid {
+            self.roster = roster;
+            let header = self.named(attestation.header);
             if is_new {
-                self.header(attestation.header);
+                self.header(header);
             }
-            self.beyond_header(attestation.header, statement);
+            self.beyond_header(header, statement);
         }
         is_valid
+    }
+
+    /// The header that it has just verified, with the signer's join number for its seat.
+    fn named(&self, header: Header) -> Header {
+        Header { guardian: self.roster.guardian(header.guardian), ..header }
     }
 
     fn header(&mut self, Header { guardian, mark }: Header) {
@@ -343,13 +368,14 @@ impl Reader<'_> {
             Statement::Shares(shares) => {
                 self.sight(shares.id, signers, Said::Shares(Points::of(&shares.shares)));
                 if self.sample.has(shares.id) {
-                    let points = (shares.id, Some(guardian), shares.shares.clone());
+                    let sharer = (guardian, self.roster.size.roster);
+                    let points = (shares.id, Some(sharer), shares.shares.clone());
                     self.facts.sampled_points.push((points, seen));
                 }
             }
             // As plain shares, so that a guardian's two forms are held against each other.
             Statement::Divided(Shares { id, shares }) => {
-                let n = self.federation.n();
+                let n = self.roster.federation.n();
                 let times = Combiner::for_divided(&[0], n, Divisor::new(n)).expect("one is enough");
                 let plain = times.combine_all(&shares.chunks(1).collect::<Vec<_>>()).into_iter();
                 let shares = plain.zip(shares).map(|(plain, bad)| plain.unwrap_or(*bad)).collect();
@@ -391,7 +417,13 @@ impl Reader<'_> {
     }
 
     fn sight(&mut self, id: RequestId, signers: Guardians, said: Said) {
-        self.facts.sightings.push(Sighting { id, at: self.now, signers, said });
+        self.facts.sightings.push(Sighting {
+            id,
+            at: self.now,
+            signers,
+            size: self.roster.size,
+            said,
+        });
     }
 }
 

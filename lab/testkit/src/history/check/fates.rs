@@ -6,9 +6,10 @@ use harbormint_protocol::{Conflict, Request};
 use rayon::prelude::*;
 
 use super::{
-    Facts, Guardians, Moment, Promise, Run,
+    Facts, Guardians, Moment, Promise, Run, Size,
     facts::{Points, Said, Sighting},
-    faults, matching, quorum,
+    matching,
+    rosters::BySize,
     sent::Sent,
 };
 
@@ -123,26 +124,25 @@ impl Fate {
         if let Some(flaw) = self.sent.flaw {
             run.broken(Promise::OnlySoundRequests, format!("{id} {flaw}"));
         }
-        let mut signers: Guardians = 0;
+        let mut signers = BySize::default();
         for sighting in sightings.iter().filter(|sighting| sighting.at.part == self.sent.at.part) {
             if let Said::Accepted { position, in_record: false, .. } = sighting.said
                 && position == accepted_at
+                && signers.add(sighting.size, sighting.signers) >= sighting.size.quorum()
             {
-                signers |= sighting.signers;
-                if signers.count_ones() as usize >= quorum(run.federation) {
-                    self.receipt_at = Some(sighting.at);
-                    break;
-                }
+                self.receipt_at = Some(sighting.at);
+                break;
             }
         }
     }
 
     fn weigh_shares(&mut self, run: &Run, sightings: &[Sighting]) {
         let (id, outputs) = (self.sent.id, self.sent.outputs);
-        // The mint's own signatures have no signer.
-        let mut seen: Vec<(Guardians, Points)> = Vec::new();
-        let (mut sharers, mut honest_sharers): (Guardians, Guardians) = (0, 0);
-        for &Sighting { signers, at, ref said, .. } in sightings {
+        // The mint's own signatures have no signer, and are the same at every size.
+        let mut seen: Vec<(Option<(Guardians, Size)>, Points)> = Vec::new();
+        let (mut sharers, mut honest_sharers) = (BySize::default(), BySize::default());
+        let mut is_collected = outputs == 0;
+        for &Sighting { signers, size, at, ref said, .. } in sightings {
             let points = match said {
                 Said::Shares(points) | Said::Signatures(points) => *points,
                 Said::GaveUp if self.position.is_some() => {
@@ -151,13 +151,15 @@ impl Fate {
                 }
                 _ => continue,
             };
-            sharers |= signers;
+            is_collected |= signers == 0 || sharers.add(size, signers) >= size.quorum();
             if signers & run.cheats.excused(at) != 0 {
                 continue;
             }
-            honest_sharers |= signers;
-            match seen.iter().find(|(known, _)| *known == signers) {
-                None => seen.push((signers, points)),
+            self.is_minted |=
+                signers == 0 || honest_sharers.add(size, signers) + size.faults() >= size.quorum();
+            let source = (signers != 0).then_some((signers, size));
+            match seen.iter().find(|(known, _)| *known == source) {
+                None => seen.push((source, points)),
                 Some((_, first)) if *first == points => {}
                 Some(_) => run.broken(Promise::OneAnswer, format!("{id} was signed in two ways")),
             }
@@ -168,11 +170,6 @@ impl Fate {
         if !seen.is_empty() && self.position.is_none() {
             run.broken(Promise::NoInflation, format!("{id} was signed, but not accepted"));
         }
-
-        let (f, t) = (faults(run.federation), quorum(run.federation));
-        let is_combined = seen.iter().any(|(signers, _)| *signers == 0);
-        self.is_minted = is_combined || honest_sharers.count_ones() as usize + f >= t;
-        let is_collected = outputs == 0 || is_combined || sharers.count_ones() as usize >= t;
         if self.receipt_at.is_some() && !is_collected {
             run.broken(Promise::Collectable, format!("{id} has a receipt, but no signatures"));
         }
@@ -181,6 +178,6 @@ impl Fate {
 
 impl Sighting {
     fn is_binding(&self, run: &Run) -> bool {
-        run.is_binding(self.signers, run.cheats.excused(self.at))
+        run.is_binding(self.signers, self.size, run.cheats.excused(self.at))
     }
 }

@@ -12,6 +12,7 @@ mod order;
 mod privacy;
 mod reads;
 mod retired;
+mod rosters;
 mod sample;
 mod sent;
 mod spends;
@@ -24,7 +25,14 @@ use std::{
 use harbormint_protocol::{Federation, GuardianId};
 use rayon::prelude::*;
 
-use self::{cheats::Cheats, facts::Facts, fates::Fate, sent::Sample, spends::Spends};
+use self::{
+    cheats::Cheats,
+    facts::Facts,
+    fates::Fate,
+    rosters::{Roster, Size},
+    sent::Sample,
+    spends::Spends,
+};
 use super::{History, Opening, Promise, RecordError, Verdict};
 
 /// For how many requests to do the curve arithmetic, which takes milliseconds for each.
@@ -51,13 +59,15 @@ impl History {
         let chunks: Vec<_> = (self.parts.iter())
             .flat_map(|part| part.chunks.iter().map(|chunk| (part.opening.part, chunk)))
             .collect();
-        let read = |&(part, chunk)| Facts::read(&self.federation, part, sample, chunk);
+        let rosters = &Roster::all(&self.federation);
+        let read = |&(part, chunk)| Facts::read(rosters, part, sample, chunk);
         let mut facts = Facts::join(chunks.par_iter().map(read).collect::<Result<_, _>>()?);
 
         let opening = self.parts[0].opening;
         let parts = self.parts.iter().map(|part| part.opening.part);
         let run = Run {
             federation: &self.federation,
+            rosters,
             opening,
             is_whole: self.parts.len() == usize::from(opening.parts),
             cheats: Cheats::new(mem::take(&mut facts.spells), parts),
@@ -82,6 +92,8 @@ impl History {
 /// What every check needs to know, and where it reports.
 struct Run<'a> {
     federation: &'a Federation,
+    /// Newest first.
+    rosters: &'a [Roster],
     opening: Opening,
     is_whole: bool,
     cheats: Cheats,
@@ -116,8 +128,8 @@ impl Run<'_> {
     ///
     /// Guardians may take turns to cheat, so `excused` can hold more than f. Clients believe any
     /// f + 1 all the same.
-    fn is_binding(&self, signers: Guardians, excused: Guardians) -> bool {
-        signers & !excused != 0 || signers.count_ones() as usize > self.federation.f()
+    fn is_binding(&self, signers: Guardians, size: Size, excused: Guardians) -> bool {
+        signers & !excused != 0 || signers.count_ones() as usize > size.faults()
     }
 
     fn note(&self, change: impl FnOnce(&mut Verdict)) {
@@ -147,16 +159,6 @@ impl Moment {
     fn is_before(self, other: Self) -> bool {
         self.part == other.part && self.time_us < other.time_us
     }
-}
-
-/// f, worked out here so that a mistake in the mint's own quorums shows.
-fn faults(federation: &Federation) -> usize {
-    (federation.n() - 1) / 3
-}
-
-/// t.
-fn quorum(federation: &Federation) -> usize {
-    federation.n() - faults(federation)
 }
 
 fn bit(guardian: GuardianId) -> Guardians {

@@ -1,12 +1,12 @@
 //! Promises 3, 5 and 8: reads are true and fresh, and in the end no request is left in doubt.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use harbormint_protocol::Nonce;
 use rayon::prelude::*;
 
 use super::{
-    Facts, Fate, Moment, Promise, Run, Spends, bit,
+    Facts, Fate, Moment, Promise, Roster, Run, Spends, bit,
     facts::{Belief, Reading},
     order::Timeline,
 };
@@ -54,7 +54,8 @@ fn check_freshness(
         let own = own.filter(|(_, seen, _)| run.was_honest(guardian, *seen));
         Timeline::new(own.map(|&(_, at, position)| (at, position)).collect())
     };
-    let signed: Vec<_> = run.federation.guardian_ids().map(timeline).collect();
+    let ever = BTreeSet::from_iter(run.rosters.iter().flat_map(|it| it.guardians.clone()));
+    let signed: Vec<_> = ever.into_iter().map(timeline).collect();
     readings.par_iter().for_each(|&&Reading { guardian, nonce, position, .. }| {
         let before = asked.get(&nonce).map_or(0, |&at| signed[guardian.index()].before(at));
         let floor = before.max(run.opening.mark.position.0);
@@ -106,15 +107,17 @@ fn check_endings(run: &Run, fates: &[Fate], readings: &[&Reading], facts: &Facts
         }
     }
 
-    let honest = || run.federation.guardian_ids().filter(|guardian| run.is_honest(*guardian));
+    let Roster { guardians, size, .. } = &run.rosters[0];
+    let honest = || guardians.iter().copied().filter(|guardian| run.is_honest(*guardian));
     let is_current = |guardian| {
         facts.closings.iter().any(|(header, at, _)| {
             let last = last_accepted.get(&at.part).copied().unwrap_or(0);
             header.guardian == guardian && header.mark.position.0 >= last
         })
     };
-    let current = run.federation.guardian_ids().filter(|&guardian| is_current(guardian));
-    if !run.is_binding(current.fold(0, |all, guardian| all | bit(guardian)), run.cheats.ever()) {
+    let current = guardians.iter().copied().filter(|&guardian| is_current(guardian));
+    let current = current.fold(0, |all, guardian| all | bit(guardian));
+    if !run.is_binding(current, *size, run.cheats.ever()) {
         run.broken(Promise::Service, "no honest guardian closed the record up to date".into());
     }
     run.note(|verdict| {

@@ -6,18 +6,18 @@ use harbormint_crypto::{
     bls::{self, BlindedMessage, EncodedPoint},
     ed25519::{self, Signed},
 };
-use harbormint_protocol::{GuardianId, Request, RequestId};
+use harbormint_protocol::{Request, RequestId};
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use rayon::prelude::*;
 
-use super::{Facts, Fate, Promise, Run, accepted, matching};
+use super::{Facts, Fate, Promise, Run, accepted, facts::Sharer, matching};
 
 /// A request and its copies.
 type Case<'a> = (RequestId, &'a [Arc<Request>]);
 
 /// A list of shares, or under `None` of blind signatures.
-type Points = (RequestId, Option<GuardianId>, Vec<EncodedPoint>);
+type Points = (RequestId, Option<Sharer>, Vec<EncodedPoint>);
 
 /// Enough to share the pairings, and few enough to keep all cores busy.
 const BATCH_REQUESTS: usize = 256;
@@ -29,7 +29,7 @@ pub fn check(run: &Run, fates: &[Fate], facts: &Facts) {
     run.note(|verdict| verdict.tally.sampled = cases.len() as u64);
 
     let is_trusted = |((_, by, _), seen): &&(Points, _)| {
-        by.is_none_or(|guardian| run.was_honest(guardian, *seen))
+        by.is_none_or(|(guardian, _)| run.was_honest(guardian, *seen))
     };
     let trusted = facts.sampled_points.iter().filter(is_trusted);
     let mut points: Vec<_> = trusted.map(|(points, _)| points).collect();
@@ -84,7 +84,16 @@ fn check_points(run: &Run, batch: &[Case], points: &[&Points], rng: &mut ChaCha2
             };
             for (_, by, list) in lists.iter().filter(|(.., list)| index < list.len()) {
                 let mint_key = keyset.mint_key(output.denomination);
-                let key = by.map_or(mint_key, |by| keyset.share_key(output.denomination, by));
+                let share_key = |(guardian, roster): Sharer| {
+                    let roster = &run.rosters[usize::from(roster)];
+                    let seat = roster.seat(guardian)?;
+                    roster.federation.share_key(keyset.id(), output.denomination, seat)
+                };
+                let Some(key) = by.map_or(Some(mint_key), share_key) else {
+                    let how = format!("{id} got a share that no key of its signer's roster checks");
+                    run.broken(Promise::Collectable, how);
+                    continue;
+                };
                 owners.push((id, *by));
                 items.push((key, blinded, &list[index]));
             }
@@ -93,7 +102,7 @@ fn check_points(run: &Run, batch: &[Case], points: &[&Points], rng: &mut ChaCha2
     let items: Vec<_> = items.iter().map(|(key, blinded, point)| (*key, blinded, *point)).collect();
     for bad in bls::find_invalid_blind(&items, rng) {
         let how = match owners[bad] {
-            (id, Some(guardian)) => format!("{id} got a bad share from guardian {guardian}"),
+            (id, Some((guardian, _))) => format!("{id} got a bad share from guardian {guardian}"),
             (id, None) => format!("{id} got a bad signature"),
         };
         run.broken(Promise::Collectable, how);

@@ -13,6 +13,8 @@ use rand_core::SeedableRng;
 
 use super::*;
 
+mod resizing;
+
 static DEALT: LazyLock<Dealt> =
     LazyLock::new(|| Dealt::new(7, &mut ChaCha20Rng::seed_from_u64(0), |_| {}).unwrap());
 
@@ -46,9 +48,12 @@ impl Mint {
     }
 
     fn order(&mut self) {
+        self.carry(Change::RotateKeys(TERMS));
+    }
+
+    fn carry(&mut self, change: Change) {
         let (mint, chain) = (DEALT.federation.id(), self.books.amendments().chain.clone());
-        let order =
-            Amendment { previous: chain.head(mint), changes: vec![Change::RotateKeys(TERMS)] };
+        let order = Amendment { previous: chain.head(mint), changes: vec![change] };
         for (id, keys) in DEALT.federation.guardian_ids().zip(&DEALT.guardians) {
             let ballot = Ballot::sign(&keys.identity, mint, id, self.now_s, Some(order.clone()));
             self.post(id.0, AmendmentStep::Ballot(ballot));
