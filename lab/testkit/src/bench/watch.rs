@@ -11,7 +11,7 @@ use anyhow::Result;
 use commonware_utils::sync::Mutex;
 use futures::future::join_all;
 use harbormint_guardian::{Misconduct, Phase, Status};
-use harbormint_protocol::{Federation, GuardianId, Position, decode};
+use harbormint_protocol::{Federation, GuardianId, Position, decode, limits::GUARDIANS_MAX};
 use serde::{Deserialize, de::DeserializeOwned};
 
 use super::{
@@ -72,7 +72,8 @@ impl Watch {
         let http = harbormint_transport::http::tls::client_for([]).timeout(POLL_TIMEOUT).build()?;
         let weak = Arc::downgrade(&seen);
         thread::Builder::new().name("watch".into()).spawn(move || {
-            let polls = federation.guardian_ids().map(|id| poll(&weak, &http, &federation, id));
+            let all = (0..GUARDIANS_MAX as u8).map(GuardianId);
+            let polls = all.map(|id| poll(&weak, &http, &federation, id));
             runtime.block_on(join_all(polls));
         })?;
         Ok(Self(seen))
@@ -145,6 +146,14 @@ impl Seen {
         }
     }
 
+    /// Makes room for guardians that have been added.
+    fn grow(&mut self, n: usize, f: usize) {
+        self.f = f;
+        self.statuses.resize(n, None);
+        self.is_up.resize(n, false);
+        self.lost_at.resize(n, SystemTime::UNIX_EPOCH);
+    }
+
     fn hear(
         &mut self,
         guardian: GuardianId,
@@ -170,7 +179,10 @@ impl Seen {
     }
 
     fn live(&self, guardian: GuardianId) -> Option<&(Status, SystemTime)> {
-        self.statuses[guardian.index()].as_ref().filter(|(status, _)| status.phase == Phase::Live)
+        self.statuses
+            .get(guardian.index())?
+            .as_ref()
+            .filter(|(status, _)| status.phase == Phase::Live)
     }
 
     /// Each machine picks a fault's victims for itself, and another may have struck them already.
@@ -214,7 +226,16 @@ async fn poll(
     federation: &Federation,
     guardian: GuardianId,
 ) {
-    let url = &federation.charter().guardians[guardian.index()].url;
+    let url = &loop {
+        let Some(seen) = seen.upgrade() else { return };
+        let roster = federation.at_this_size();
+        if let Some(seat) = roster.join_numbers().iter().position(|it| *it == guardian.index()) {
+            seen.lock().grow(roster.n(), roster.f());
+            break roster.guardians()[seat].url.clone();
+        }
+        drop(seen);
+        tokio::time::sleep(POLL_INTERVAL).await;
+    };
     while let Some(seen) = seen.upgrade() {
         let asked_at = SystemTime::now();
         let status = get::<Status>(http, url, "status").await.map_err(|error| {

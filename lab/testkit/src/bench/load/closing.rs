@@ -179,7 +179,8 @@ impl Members {
         since: SystemTime,
         backing: Option<Amount>,
     ) -> Result<(Attested, Books)> {
-        let status = watch.live(guardian).filter(|(_, asked)| *asked > since);
+        let number = GuardianId(self.federation.join_numbers()[guardian.index()] as u8);
+        let status = watch.live(number).filter(|(_, asked)| *asked > since);
         let (Status { mark, outstanding, unpaid, .. }, _) = status.context("it is not live")?;
         let attested = self.direct.last_word(guardian).context("it does not answer reads")?;
         let reached = attested.attestation.header.mark.position.min(mark.position);

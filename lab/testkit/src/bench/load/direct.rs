@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use commonware_runtime::{Runner as _, Supervisor};
 use commonware_utils::sync::Mutex;
 use harbormint_client::{Config, Direction, Quorum};
-use harbormint_protocol::{Attested, Federation, GuardianId, Reply, decode};
+use harbormint_protocol::{Attested, Federation, GuardianId, Reply, decode, limits::GUARDIANS_MAX};
 use harbormint_runtime as runtime;
 use tokio::sync::oneshot;
 
@@ -27,7 +27,7 @@ pub struct Direct {
 impl Direct {
     /// The runtime insists on a `folder`, and leaves it empty.
     pub fn start(federation: Arc<Federation>, diary: Diary, folder: PathBuf) -> Result<Self> {
-        let last_frames = Arc::new(Mutex::new(vec![Vec::new(); federation.n()]));
+        let last_frames = Arc::new(Mutex::new(vec![Vec::new(); GUARDIANS_MAX]));
         let frames = last_frames.clone();
         let tap = move |guardian: GuardianId, direction, frame: &[u8]| {
             diary.frame(guardian, direction, frame);

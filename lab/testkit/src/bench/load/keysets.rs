@@ -18,7 +18,15 @@ use crate::bench::{
     clock::Clock,
     limits::{POLL_TIMEOUT, ROTATION_POLL_INTERVAL},
     prepare::{self, OutputsName, Prepared},
+    workload::FaultKind,
 };
+
+/// The last roster of each size, newest first. An answer may be signed just before a guardian is added.
+pub fn each_size(federation: &Federation) -> impl Iterator<Item = Federation> {
+    let mut later = None;
+    let is_last = move |it: &Federation| later.replace(it.n()) != Some(it.n());
+    federation.under_each_roster().filter(is_last)
+}
 
 /// Which keyset each request is to have. A retry gets the one that its original had.
 pub struct Keysets {
@@ -52,6 +60,20 @@ impl Keysets {
             since.insert(self.next_number.load(Relaxed), self.federation.active_keyset().id());
         }
         is_over()
+    }
+
+    /// Whether `is_true` holds, perhaps only once it has asked for amendments, as a wallet would.
+    pub async fn confirm<F: Future<Output = bool>>(
+        &self,
+        setup: &Setup,
+        is_true: impl Fn() -> F,
+    ) -> bool {
+        let is_growing = setup.workload.faults.iter().any(|it| it.kind == FaultKind::AddGuardian);
+        is_true().await
+            || is_growing && {
+                follow_guardians(&self.federation, &Default::default(), POLL_TIMEOUT).await;
+                is_true().await
+            }
     }
 
     /// Has the request with this name go to the active keyset from now on.

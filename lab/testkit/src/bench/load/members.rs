@@ -1,6 +1,6 @@
 //! What a member does for each kind of request, and which answers it will take.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::ready, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -9,8 +9,8 @@ use harbormint_client::{
     gateway::{Endpoint, Hints},
 };
 use harbormint_protocol::{
-    Certificate, Conflict, Deposit, Federation, GuardianId, Nonce, Request, Serial, Terms, encode,
-    limits::READ_ITEMS_MAX,
+    Certificate, Conflict, Deposit, Federation, GuardianId, Nonce, Rejection, Request, Serial,
+    Terms, encode, limits::READ_ITEMS_MAX,
 };
 use harbormint_reserve::{self as reserve, Accounts, HttpReserve};
 use rand::RngExt;
@@ -21,7 +21,7 @@ use super::{
     diary::Diary,
     direct::Direct,
     gateways::Gateways,
-    keysets::Keysets,
+    keysets::{Keysets, each_size},
     memory::Memory,
     patience::{Miss, Patience},
     scores::{Scores, Ticket},
@@ -136,15 +136,30 @@ impl Members {
 
         let gateways = self.gateways.of(visit.member);
         let attest = async |at: &Wire| at.ask(Endpoint::AttestDeposit, id).await;
-        let attested: Certificate<Deposit> =
-            self.patience.insist(visit.ticket, &gateways, attest).await?;
-        let fact = attested.fact;
-        let is_ours = (fact.transfer, fact.amount, fact.claim) == (id, amount, claim.public());
-        require(is_ours && attested.verify(federation), "the deposit was attested falsely")?;
+        loop {
+            let attested: Certificate<Deposit> =
+                self.patience.insist(visit.ticket, &gateways, attest).await?;
+            let fact = attested.fact;
+            let is_ours = (fact.transfer, fact.amount, fact.claim) == (id, amount, claim.public());
+            let is_signed = self.is_signed(|it| attested.verify(it)).await;
+            require(is_ours && is_signed, "the deposit was attested falsely")?;
 
-        let tag = prepare::tag_key(seed, outputs);
-        let request = Arc::new(Request::deposit(federation.id(), attested, &claim, terms, &tag));
-        self.spend(visit, &Prepared { request, outputs }).await
+            let (tag, word) = (prepare::tag_key(seed, outputs), attested.clone());
+            let request = Request::deposit(federation.id(), word, &claim, terms.clone(), &tag);
+            let ending = self.spend(visit, &Prepared { request: request.into(), outputs }).await;
+            // Once a guardian has been added, the deposit must be attested anew.
+            let is_outdated = || ready(!attested.verify(federation));
+            if !matches!(ending, Err(Miss::Rejected(Rejection::UnattestedDeposit)))
+                || !self.keysets.confirm(&self.setup, is_outdated).await
+            {
+                return ending;
+            }
+        }
+    }
+
+    async fn is_signed(&self, verify: impl Fn(&Federation) -> bool) -> bool {
+        let is_true = || ready(each_size(&self.federation).any(|it| verify(&it)));
+        self.keysets.confirm(&self.setup, is_true).await
     }
 
     async fn check(&self, visit: Visit<'_>, hot: Serial, never_spent: Serial) -> Result<(), Miss> {
@@ -157,7 +172,12 @@ impl Members {
         let gateways = self.gateways.of(visit.member);
         let read = async |at: &Wire| at.ask(Endpoint::Check, (nonce, &serials)).await;
         let readings: Readings = self.patience.insist(visit.ticket, &gateways, read).await?;
-        let spent = readings.spent(&self.federation, nonce, &serials);
+        let read =
+            || each_size(&self.federation).find_map(|it| readings.spent(&it, nonce, &serials));
+        let mut spent = read();
+        if spent.is_none() && self.keysets.confirm(&self.setup, || ready(read().is_some())).await {
+            spent = read();
+        }
         let believed: Vec<_> = serials.into_iter().zip(spent.iter().flatten().copied()).collect();
         // Whether the hot note was spent by then is for the history checker to say.
         let is_true = |(serial, spent): &(_, bool)| {
@@ -263,6 +283,8 @@ impl Members {
     fn record(&self, request: &Request, answer: Result<Answer, Miss>) -> Result<Answer, Miss> {
         match &answer {
             Ok(answer) => self.diary.answer(answer),
+            // It is sent again with another attestation, or else counts as a miss.
+            Err(Miss::Rejected(Rejection::UnattestedDeposit)) => {}
             Err(_) => self.diary.note(Event::GaveUp(request.id(self.federation.id()))),
         }
         answer
@@ -272,14 +294,16 @@ impl Members {
         match answer {
             Answer::Issued(issued) => {
                 let issued = Arc::new(issued);
-                let is_valid = self.verifier.verify(prepared, &issued).await;
+                let verify = || self.verifier.verify(prepared, &issued);
+                let is_valid = self.keysets.confirm(&self.setup, verify).await;
                 require(is_valid, "the receipt or a signature is invalid")?;
                 self.memory.accept(prepared, issued);
                 Ok(Fate::Accepted)
             }
             Answer::Refused(refusal) => {
                 let is_ours = refusal.fact.id == prepared.request.id(self.federation.id());
-                require(is_ours && refusal.verify(&self.federation), "the refusal is invalid")?;
+                let is_signed = self.is_signed(|it| refusal.verify(it)).await;
+                require(is_ours && is_signed, "the refusal is invalid")?;
                 Ok(Fate::Refused)
             }
         }

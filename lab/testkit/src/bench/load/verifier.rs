@@ -14,6 +14,7 @@ use harbormint_crypto::{bls, ed25519::Signed};
 use harbormint_protocol::Federation;
 use tokio::sync::oneshot;
 
+use super::keysets::each_size;
 use crate::bench::{
     limits::{BATCH_ANSWERS_MAX, BATCH_INTERVAL, BATCH_TICK, KNOWN_BULLETINS_MAX},
     prepare::Prepared,
@@ -103,7 +104,8 @@ impl Shared {
         receipt.fact.id == request.id(self.federation.id())
             && receipt.fact.payout == request.terms.payout
             && issued.signatures.len() == request.terms.outputs.len()
-            && receipt.verify_with(&self.federation, |signed| self.is_valid(signed))
+            && each_size(&self.federation)
+                .any(|it| receipt.verify_with(&it, |signed| self.is_valid(signed)))
     }
 
     fn is_valid(&self, signed: &Signed) -> bool {

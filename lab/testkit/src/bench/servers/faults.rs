@@ -129,6 +129,7 @@ impl Servers<'_> {
                 self.processes.kill(&guardians)?;
                 self.replacing.insert(number, self.replace(number, &guardians)?);
             }
+            FaultKind::AddGuardian => self.add_guardian(number)?,
             FaultKind::Rot => {
                 self.processes.kill(&guardians)?;
                 for &guardian in guardians.iter().filter(|g| self.processes.is_here(**g)) {

@@ -53,6 +53,8 @@ pub struct Servers<'a> {
     active: BTreeSet<usize>,
     /// By the number of the fault, which lasts until its thread has seated the newcomers.
     replacing: BTreeMap<usize, thread::JoinHandle<Result<()>>>,
+    /// The guardians that have been added. Each ends when its standard input is closed.
+    added: Vec<std::process::Child>,
     /// Which guardians have shown the stepped time, by the number of the fault.
     confirmed_steps: BTreeSet<(usize, GuardianId)>,
     /// How often a slow machine's guardians had been held up before, by the number of the fault.
@@ -96,6 +98,7 @@ impl<'a> Servers<'a> {
             links: Links::new(network.clone(), packets.clone(), setup.seed),
             active: BTreeSet::new(),
             replacing: BTreeMap::new(),
+            added: Vec::new(),
             confirmed_steps: BTreeSet::new(),
             holdups_before: BTreeMap::new(),
             gateways: hosts.gateways.len(),

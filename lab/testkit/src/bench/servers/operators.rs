@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     io::{BufRead, BufReader},
     path::PathBuf,
-    process::{Command, Stdio},
+    process::{ChildStdout, Command, Stdio},
     thread::{self, JoinHandle},
 };
 
@@ -57,6 +57,24 @@ impl Servers<'_> {
         }))
     }
 
+    /// Starts a further guardian beside guardian 0, which serves once the operators have let it in.
+    pub(super) fn add_guardian(&mut self, fault: usize) -> Result<()> {
+        if !self.processes.is_here(GuardianId(0)) {
+            return Ok(());
+        }
+        let (operators, earlier) = (self.operators(), self.setup.workload.rotations_before(fault));
+        let guardian = GuardianId((self.setup.workload.guardians + self.added.len()) as u8);
+        let (local, node) = (&self.processes.local, Node::Guardian(guardian));
+        let address = local.ports().guardian(guardian)[0].to_string();
+        let mut join = operators.join(node, &format!("Guardian {guardian}"), &address)?;
+        join.envs(local.run_folder(node).map(|folder| ("HARBORMINT_RUN", folder)));
+        let mut join = join.spawn()?;
+        let printed = join.stdout.take();
+        self.added.push(join);
+        thread::spawn(move || operators.carry(earlier, &["--add-guardian", &code(printed)?], None));
+        Ok(())
+    }
+
     fn operators(&self) -> Operators {
         let local = &self.processes.local;
         let mut voters = Vec::from_iter(local.federation().guardian_ids());
@@ -88,13 +106,14 @@ impl Operators {
             thread::sleep(ROTATION_POLL_INTERVAL);
             runtime.block_on(follow_guardians(&self.federation, &Default::default(), POLL_TIMEOUT));
         }
-        let operators = self.voters.iter().filter(|it| Some(**it) != without);
+        let added = self.federation.guardian_ids().skip(self.voters.len());
+        let operators = self.voters.iter().copied().chain(added).filter(|it| Some(*it) != without);
         for operator in operators.take(self.federation.t()) {
             let log = File::options().create(true).append(true).open(&self.log)?;
             let mut amend = Command::new(&self.program);
             amend
                 .args(["amend", "propose", "--keys"])
-                .arg(self.layout.keys(Node::Guardian(*operator)));
+                .arg(self.layout.keys(Node::Guardian(operator)));
             amend.args([
                 format!("--notice={ROTATION_NOTICE_S}s"),
                 format!("--overlap={ROTATION_OVERLAP_S}s"),
@@ -109,19 +128,29 @@ impl Operators {
     fn replace(&self, earlier: usize, seat: GuardianId) -> Result<()> {
         let (leaver, node) = (&self.federation.guardians()[seat.index()], Node::Guardian(seat));
         fs::remove_file(self.layout.keys(node))?;
-        let mut join = Command::new(&self.program);
-        join.args(["setup", "join", &Invite::new(&self.federation, Vec::new()).to_string()]);
-        join.args(["--replace", &leaver.name, "--name", &leaver.name]);
-        join.args(["--address", &leaver.peer_address, "--tethered", "--no-serve"]);
-        join.arg("--keys").arg(self.layout.keys(node)).arg("--data").arg(self.layout.data(node));
-        let log = File::options().create(true).append(true).open(&self.log)?;
-        let mut join = join.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).spawn()?;
+        let mut join = self.join(node, &leaver.name, &leaver.peer_address)?;
+        let mut join = join.args(["--replace", &leaver.name, "--no-serve"]).spawn()?;
         // It ends with this program, since that closes its standard input.
         let _tether = join.stdin.take();
-        let mut printed = BufReader::new(join.stdout.take().context("it is piped")?).lines();
-        let code = printed.next().context("the newcomer printed no code")??;
+        let code = code(join.stdout.take())?;
         self.carry(earlier, &["--replace-guardian", &leaver.name, "--with", &code], Some(seat))?;
         ensure!(join.wait()?.success(), "the newcomer got no seat");
         Ok(())
     }
+
+    fn join(&self, node: Node, name: &str, address: &str) -> Result<Command> {
+        let mut join = Command::new(&self.program);
+        join.args(["setup", "join", &Invite::new(&self.federation, Vec::new()).to_string()]);
+        join.args(["--name", name, "--address", address, "--tethered"]);
+        join.arg("--keys").arg(self.layout.keys(node)).arg("--data").arg(self.layout.data(node));
+        let log = File::options().create(true).append(true).open(&self.log)?;
+        join.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log);
+        Ok(join)
+    }
+}
+
+/// The first line that a newcomer has `printed`.
+fn code(printed: Option<ChildStdout>) -> Result<String> {
+    let mut lines = BufReader::new(printed.context("it is piped")?).lines();
+    Ok(lines.next().context("the newcomer printed no code")??)
 }

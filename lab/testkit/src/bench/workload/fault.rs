@@ -75,6 +75,7 @@ pub enum FaultKind {
     FloodCollects,
     RotateKeys,
     Replace,
+    AddGuardian,
     #[serde(untagged)]
     Cheat(Attack),
 }
@@ -125,7 +126,7 @@ impl Fault {
     /// How often it has the keys rotated.
     pub(super) fn rotations(&self) -> usize {
         match (self.kind, &self.guardians) {
-            (FaultKind::RotateKeys, _) => 1,
+            (FaultKind::RotateKeys | FaultKind::AddGuardian, _) => 1,
             (FaultKind::Replace, Victims::Listed(seats)) => BTreeSet::from_iter(seats).len(),
             _ => 0,
         }
@@ -143,7 +144,10 @@ impl Fault {
             FaultKind::Replace => {
                 ensure!(self.rotations() > 0, "`replace` needs a list of `guardians`")
             }
-            FaultKind::KillGateway | FaultKind::PauseGateway | FaultKind::PauseReserve => {
+            FaultKind::KillGateway
+            | FaultKind::PauseGateway
+            | FaultKind::PauseReserve
+            | FaultKind::AddGuardian => {
                 ensure!(self.guardians == nobody(), "`{kind}` takes no `guardians`");
             }
             _ => ensure!(self.guardians != nobody(), "it needs `guardians`"),
