@@ -61,7 +61,8 @@ Far past the limit, where the generator shared full cores with the mint, answers
 | `1de76c81` | 1,397 | 2,949 | 35 |
 | `d84de7a4` | 1,381 | 2,196 | 46 |
 
-Both miss the 2,000 ms for answers there, beside builds. The one whole run failed, with a generator that sent 3 s late on a machine at a load of 250. It has not run on a quiet machine, and nor has `overload.toml`.
+Both miss the 2,000 ms for answers there, beside builds. A whole run of `d84de7a4` failed, with a generator that sent 3 s late on a machine at a load of 250.
+With the changes above, and priority over the builds, one whole run **passed**: 1,466 served a second in the burst, answers within 1,655 ms and refusals within 15, and a p99 of 467 ms outside it. `overload.toml` has not run.
 
 **A generator wedged** on separate machines, once about 130,000 of its members waited. Each call took a lock that passes in order, and each holder first waited for a thread. Only dialling takes it now.
 A test shows that stall, but we could not make the wedge on one machine, so the cause is inferred. Members' probes add to such a load: a slow call brings up to two for each gateway that it tries.
