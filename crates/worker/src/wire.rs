@@ -194,7 +194,7 @@ mod tests {
 
     #[test]
     fn an_earlier_release_with_the_same_package_version_is_refused() {
-        let earlier = Hello { version: "0.1.0/1".into(), cores: 1 };
+        let earlier = Hello { version: concat!(env!("CARGO_PKG_VERSION"), "/1").into(), cores: 1 };
         assert!(matches!(earlier.check(), Err(Error::Version(_))));
         assert_eq!(Hello::new(1).check().unwrap(), 1);
     }

@@ -17,7 +17,7 @@ use crate::limits::{VERSION_BYTES_MAX, VERSIONS_AGE_MAX, VERSIONS_WAIT_MAX};
 pub(crate) const VERSION_PATH: &str = "/version";
 
 /// What is known of a program that lacks that page.
-const EARLIER_RELEASE: &str = "1de76c81 or earlier";
+const EARLIER_RELEASE: &str = "0.4 or earlier";
 
 pub(super) struct Versions {
     federation: Arc<Federation>,
