@@ -8,7 +8,10 @@ use std::{
     io::ErrorKind,
     net::SocketAddr,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, PoisonError},
+    sync::{
+        Arc, Mutex, PoisonError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use axum::{Extension, Router, body::Bytes, extract::DefaultBodyLimit, http::StatusCode, routing};
@@ -21,9 +24,12 @@ use harbormint_mirror::{
 use harbormint_protocol::{Federation, Nonce, decode, encode, price};
 use harbormint_reserve::{HttpReserve, wire::Signed};
 use harbormint_transport::fair::Allowance;
-use rusqlite::{Connection, ErrorCode};
+use rusqlite::{Connection, ErrorCode, OpenFlags};
 
-use crate::{limits::MIRROR_POLL_GAP, space::Space};
+use crate::{
+    limits::{MIRROR_POLL_GAP, MIRROR_SCRUB_INTERVAL},
+    space::Space,
+};
 
 /// In the data folder.
 const FOLDER: &str = "mirror";
@@ -34,13 +40,14 @@ const DATABASE: &str = "log.sqlite";
 pub(super) struct Store {
     folder: PathBuf,
     connection: Arc<Mutex<Option<Connection>>>,
+    has_rotted: Arc<AtomicBool>,
 }
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 impl Store {
     pub fn new(data: &Path) -> Self {
-        Self { folder: data.join(FOLDER), connection: Arc::default() }
+        Self { folder: data.join(FOLDER), connection: Arc::default(), has_rotted: Arc::default() }
     }
 
     /// The page from which `reserve restore` reads. It answers in any phase of the guardian.
@@ -76,8 +83,13 @@ impl Store {
                 clock.sleep(RESERVE_RETRY_INTERVAL).await;
             }
             let (mut held, mut back, mut trouble) = (None, 0, None);
+            let mut next_scrub = clock.current();
             loop {
                 let asked_at = clock.current();
+                if asked_at >= next_scrub {
+                    next_scrub = asked_at + MIRROR_SCRUB_INTERVAL;
+                    self.scrub();
+                }
                 // The mirror must not take the room with which the guardian stays in the federation.
                 let is_short = space() <= Space::Scarce;
                 let step = self.step(&setup, held.take(), &mut back, is_short).await;
@@ -114,13 +126,29 @@ impl Store {
             return Ok(Some(self.with(move |log| log.head_at(number)).await.unwrap_or_default()));
         };
         *back = 0;
-        let stored = self.with(move |log| store(log, first, &records, is_short)).await;
-        match stored {
+        // The reserve has just shown that it has a sound log, so this is not the last copy.
+        if self.has_rotted.swap(false, Relaxed) {
+            return self.discard().and(Err("it has rotted, and is fetched anew".into()));
+        }
+        match self.with(move |log| store(log, first, &records, is_short)).await {
             Ok(Ok(head)) => Ok(Some(head.unwrap_or(held))),
             Ok(Err(why)) => Err(why.into()),
-            // The reserve has just shown that it has a sound log.
             Err(error) if is_damage(&error) => self.discard().and(Err(error)),
             Err(error) => Err(error),
+        }
+    }
+
+    /// Looks for rot, on a connection of its own so that no poll waits.
+    fn scrub(&self) {
+        let store = self.clone();
+        let check = move || -> Result<bool, Failure> {
+            let flags = OpenFlags::SQLITE_OPEN_READ_WRITE;
+            Ok(Log(&Connection::open_with_flags(store.folder.join(DATABASE), flags)?).is_sound()?)
+        };
+        if self.exists() {
+            let has_rotted = self.has_rotted.clone();
+            let is_bad = move || check().map_or_else(|it| is_damage(&it), |is_sound| !is_sound);
+            tokio::task::spawn_blocking(move || has_rotted.store(is_bad(), Relaxed));
         }
     }
 
@@ -133,7 +161,7 @@ impl Store {
         &self,
         work: impl FnOnce(Log) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T, Failure> {
-        let Self { folder, connection } = self.clone();
+        let Self { folder, connection, .. } = self.clone();
         let transact = move || {
             let mut kept = connection.lock().unwrap_or_else(PoisonError::into_inner);
             let mut connection = kept.take().map_or_else(|| open(&folder), Ok)?;
@@ -175,10 +203,17 @@ fn store(
     if !records.is_empty() && is_disk_short {
         return Ok(Err("the disk is nearly full"));
     }
-    if !records.is_empty() && log.bytes()? >= LOG_BYTES_MAX {
-        return Ok(Err("it is full until the keeper runs `harbormint reserve backup`"));
+    let mut held = None;
+    for record in records {
+        // Only now is the size known, since a record of another branch makes room.
+        let head = log.put(record)?;
+        if log.bytes()? > LOG_BYTES_MAX && log.head()? == head {
+            log.drop_after(record.header.previous.number)?;
+            return Ok(Err("it is full until the keeper runs `harbormint reserve backup`"));
+        }
+        held = Some(head);
     }
-    records.iter().try_fold(None, |_, record| log.put(record).map(Some)).map(Ok)
+    Ok(Ok(held))
 }
 
 fn open(folder: &Path) -> Result<Connection, Failure> {
@@ -201,4 +236,26 @@ fn is_damage(failure: &Failure) -> bool {
         let code = error.sqlite_error_code();
         matches!(code, None | Some(DatabaseCorrupt | NotADatabase | ConstraintViolation | Unknown))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use harbormint_crypto::ed25519::SigningKey;
+    use harbormint_mirror::Header;
+
+    use super::*;
+
+    #[test]
+    fn a_full_log_takes_no_more_of_its_branch_but_gives_way_to_a_new_reserves() {
+        let database = Connection::open_in_memory().unwrap();
+        database.execute_batch(Log::SCHEMA).unwrap();
+        let (log, key) = (Log(&database), SigningKey::from_seed([1; 32]));
+        let after = |previous| Record::seal(&key, Header { previous, ..Header::default() }, &[]);
+        let first = log.put(&after(Head::default())).unwrap();
+        database.execute("UPDATE mirror SET bytes = ?", [LOG_BYTES_MAX]).unwrap();
+        assert!(store(log, 1, &[after(first)], false).unwrap().is_err());
+        assert_eq!(log.head(), Ok(first));
+        let new = [after(Head::default())];
+        assert_eq!(store(log, 1, &new, false), Ok(Ok(Some(new[0].head()))));
+    }
 }

@@ -25,6 +25,9 @@ use crate::{
 /// A file in the folder, which each backup writes anew with [`last_record`].
 const STAMP: &str = "last-backup";
 
+/// Begins the name of a snapshot that is not finished. A restore removes what a killed one has left.
+const DRAFT_PREFIX: &str = ".reserve-draft-";
+
 /// Writes a backup of the reserve in `folder`, which may be running, and returns its journal's length.
 ///
 /// `file` appears whole and checked, with owner-only rights. It replaces only a backup of this reserve.
@@ -84,6 +87,12 @@ impl Restoration {
         save_identity(folder, &key)?;
         // If this is interrupted, the watermark keeps the reserve from starting with an empty journal.
         Watermark::open(folder)?.raise(commits.max(1))?;
+        for entry in fs::read_dir(folder)? {
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX) {
+                fs::remove_file(entry.path())?;
+            }
+        }
         let (draft, copy) = snapshot(&read_only(file).map_err(io::Error::other)?, folder)?;
         copy.execute_batch("PRAGMA secure_delete = ON; DROP TABLE backup_key")
             .map_err(io::Error::other)?;
@@ -141,7 +150,7 @@ pub(crate) fn age(folder: &Path) -> Option<Duration> {
 
 /// Copies a database in one read transaction, which does not hold up its writer.
 fn snapshot(source: &Connection, folder: &Path) -> io::Result<(TempPath, Connection)> {
-    let draft = NamedTempFile::new_in(folder)?.into_temp_path();
+    let draft = NamedTempFile::with_prefix_in(DRAFT_PREFIX, folder)?.into_temp_path();
     let copy = || {
         let mut copy = Connection::open(&draft)?;
         Backup::new(source, &mut copy)?.run_to_completion(i32::MAX, Duration::ZERO, None)?;

@@ -75,7 +75,8 @@ pub(crate) fn open(
     if commits < watermark.commits() {
         return Err(io::Error::other(format!(
             "{} and its log hold {commits} of the {} commits that have been answered from. One of \
-             them is damaged, old or missing: see \"Its folder\" in docs/reserve.md",
+             them is damaged, old or missing. If a restore has not finished, run it again. Otherwise \
+             see \"Its folder\" in docs/reserve.md",
             database.display(),
             watermark.commits()
         )));

@@ -16,7 +16,7 @@ use harbormint_reserve::{
 };
 use harbormint_seeds as seeds;
 use harbormint_testkit::local::{Local, Node};
-use rusqlite::{Connection, types::Value};
+use rusqlite::{Connection, OpenFlags, types::Value};
 use tokio::time::sleep;
 
 use crate::{
@@ -204,10 +204,10 @@ fn nothing_is_confirmed_or_pinned_until_t_guardians_have_stored_it_and_reissues_
 
         // A copy that is damaged is fetched anew.
         fs::remove_file(mirror_of(local, 2)).unwrap();
-        fs::create_dir(mirror_of(local, 3).with_extension("new")).unwrap();
-        fs::write(mirror_of(local, 3).with_extension("new").join("log.sqlite"), [7; 8192]).unwrap();
-        fs::remove_file(mirror_of(local, 3)).unwrap();
-        fs::rename(mirror_of(local, 3).with_extension("new"), mirror_of(local, 3)).unwrap();
+        stop(local, 3..4);
+        fs::remove_file(mirror_of(local, 3)).and(fs::create_dir(mirror_of(local, 3))).unwrap();
+        fs::write(mirror_of(local, 3).join("log.sqlite"), [7; 8192]).unwrap();
+        start(local, 3..4);
         until_mirrored(local, 0..4);
         until_all(local, |it| it.pin.head.length == 3);
         member.reserve.transfer(gift).await.unwrap();
@@ -296,6 +296,39 @@ fn a_full_mirror_holds_transfers_until_a_backup_covers_its_oldest_records() {
     });
 }
 
+#[test]
+fn rot_in_an_old_record_is_mended_and_empty_mirrors_do_not_pass_for_whole_ones() {
+    with_federation(4, async |local, member| {
+        let shell = Shell::new();
+        shell.succeed(&on_folder(local, BACK_UP));
+        member.deposit(&[0]).await;
+        until_mirrored(local, 0..4);
+        stop(local, 0..1);
+        tamper(local, 0, "UPDATE mirror SET record = zeroblob(7) WHERE number = 1");
+        start(local, 0..1);
+        let file = mirror_of(local, 0).join("log.sqlite");
+        wait_until(|| {
+            let copy = Connection::open_with_flags(&file, OpenFlags::SQLITE_OPEN_READ_ONLY);
+            let query = "SELECT 1 FROM mirror WHERE number = 1 AND length(record) > 7";
+            copy.and_then(|it| it.query_row(query, (), |_| Ok(()))).is_ok()
+        });
+
+        // Only the one that is off still has a mirror.
+        until_mirrored(local, 0..4);
+        lose_the_disk(local);
+        stop(local, 0..1);
+        (1..4).for_each(|number| tamper(local, number, "DELETE FROM mirror"));
+        let refusal = shell.fail(&on_folder(local, RESTORE));
+        assert!(refusal.contains("only 0 can be used"), "{refusal}");
+        assert!(shell.fail(&on_folder(local, "confirm")).contains("run it again"));
+        start(local, 0..1);
+        wait_until(|| local.status(guardian(0)).is_ok());
+        wait_until(|| shell.command(&on_folder(local, RESTORE)).output().unwrap().status.success());
+        reopen(local, &shell);
+        member.deposit(&[0]).await;
+    });
+}
+
 /// 7 from the faucet, to an account of its own.
 fn gift(member: &Member) -> SignedTransfer {
     let (owner, reserve) = (random_key(), member.federation.reserve_identity());
@@ -338,6 +371,8 @@ fn no_confirmed_transfer_is_lost_when_disks_guardians_and_restores_die_under_loa
                 if !local.layout().data(Node::Reserve).join("reserve.sqlite").exists() {
                     shell.succeed(&on_folder(local, RESTORE));
                 }
+                let names = fs::read_dir(local.layout().data(Node::Reserve)).unwrap().flatten();
+                assert!(!names.into_iter().any(|it| it.path().to_string_lossy().contains("draft")));
                 reopen(local, &shell);
                 local.start_all().unwrap();
             }

@@ -3,12 +3,14 @@
 //! Nothing here is trusted with the last word: a restored folder that lacks a pinned line is found
 //! outdated at its start, like any other.
 
-use std::{cmp::Reverse, error::Error, io, time::Duration};
+use std::{error::Error, io, time::Duration};
 
 use futures::future::join_all;
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_mirror::{Head, Log, PAGE_BYTES, Record, wire::Fetch};
-use harbormint_protocol::{Federation, decode, encode};
+use harbormint_protocol::{
+    CursorReport, Federation, GuardianId, JournalHead, Nonce, decode, encode,
+};
 use harbormint_reserve::{
     limits::{BODY_BYTES_MAX, CALL_TIMEOUT_MS},
     wire::Signed,
@@ -18,6 +20,7 @@ use reqwest::Client;
 use rusqlite::Connection;
 
 use super::changes::Applier;
+use crate::chain;
 
 /// Whom a restore has heard.
 pub struct Heard {
@@ -48,6 +51,9 @@ pub(crate) async fn catch_up(
     let http = http.timeout(Duration::from_millis(CALL_TIMEOUT_MS)).build();
     let http = &http.map_err(io::Error::other)?;
     let sources = Vec::from_iter(roster.iter().map(|it| Source { http, key, url: &it.url }));
+    // The pins come first. In a rehearsal the reserve still runs, and later ones would pass the mirrors.
+    let pins = witness.guardian_ids().zip(&sources).map(|(id, it)| it.pin(witness, id));
+    let pins = join_all(pins).await;
     let answers = join_all(sources.iter().map(|it| it.fetch(Fetch::Last))).await;
 
     let (mut shown, mut failures) = (Vec::new(), Vec::new());
@@ -55,19 +61,31 @@ pub(crate) async fn catch_up(
         let cause = std::iter::successors(Some(&*why), |it| Error::source(*it)).last();
         failures.push(format!("{url}: {}", cause.unwrap_or(&*why)));
     };
-    for (source, answer) in sources.into_iter().zip(answers) {
+    for ((source, answer), pin) in sources.into_iter().zip(answers).zip(pins) {
         match answer {
-            Ok(mut records) => shown.push((records.pop(), source)),
+            Ok(mut records) => shown.push((records.pop(), pin, source)),
             Err(why) => fail(source, why),
         }
     }
-    let age = |it: &Record| (it.header.time_ms, it.header.previous.number);
-    shown.sort_by_key(|(last, _)| Reverse(last.as_ref().map(age)));
-    for (last, source) in shown {
-        let Some(last) = last else { break };
-        match source.replay(database, last.head()).await {
-            Ok(()) => break,
-            Err(why) => fail(source, why),
+    // They are tried from the end: the newest first, and equals in the roster's order.
+    shown.reverse();
+    shown.sort_by_key(|(last, ..)| last.as_ref().map(|it| (it.header.time_ms, it.head().number)));
+    while let Some((Some(last), _, source)) = shown.last() {
+        let Err(why) = source.replay(database, last.head()).await else { break };
+        fail(*source, why);
+        shown.pop();
+    }
+    // A guardian that has lost its disk gets its ledger back from its peers, but not its mirror.
+    for (last, pin, source) in shown {
+        match pin {
+            Some(pin) if !chain::passes(database, pin).map_err(io::Error::other)? => {
+                fail(
+                    source,
+                    format!("no mirror reaches its pin, at movement {}", pin.length).into(),
+                );
+            }
+            None if last.is_none() => fail(source, "it has no mirror, and shows no pin".into()),
+            _ => {}
         }
     }
     Ok(Heard { guardians: roster.len() - failures.len(), failures })
@@ -122,6 +140,15 @@ impl Source<'_> {
                 return Err("it withholds records".into());
             }
         }
+    }
+
+    /// How far its ledger has pinned the journal. One that is not open does not say.
+    async fn pin(self, witness: &Federation, guardian: GuardianId) -> Option<JournalHead> {
+        let nonce = Nonce(rand::random());
+        let url = format!("{}/pin/{nonce}", self.url.trim_end_matches('/'));
+        let mut response = self.http.get(url).send().await.ok()?;
+        let body = read_body(&mut response, BODY_BYTES_MAX).await.ok()??;
+        Some(decode::<CursorReport>(&body).ok()?.open(witness, guardian, nonce)?.head)
     }
 
     /// Records that this reserve has sealed, in any order.
