@@ -106,6 +106,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [dashboard](dashboard.md): what a guardian shows, and to whom.
 - [founding-in-six-commands](founding-in-six-commands.md): three steps of `setup`, and a certificate that renews itself.
 - [the-manual](the-manual.md): splitting the documents by reader, and what missed its length.
+- [review-by-a-newcomer](review-by-a-newcomer.md): finding things in the code by their names, and reading the manual for the first time.
 - [operating](operating.md): packages, the options that all servers share, and trying the guide.
 - [readiness](readiness.md): saying truthfully whether the mint serves.
 - [fees-and-audit](fees-and-audit.md): fees, rate limits, and checking that the notes are backed.
