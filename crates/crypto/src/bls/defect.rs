@@ -162,6 +162,22 @@ mod tests {
         });
     }
 
+    /// A dealer may choose such keys, whose multiples meet each other and the base's.
+    #[test]
+    fn keys_that_are_small_multiples_or_parts_of_the_generator_agree_with_blst() {
+        let z = u128::from(Z);
+        let factors = [1, 2, 3, 13, z >> 16, z - 1, z, z + 1, z * z - 1, z * z];
+        let scalars = factors.map(|it| Scalar::reduce_nonzero(&it.to_be_bytes()));
+        let scalars = scalars.iter().flat_map(|it| [it.clone(), it.negate(), it.invert()]);
+        let keys = Vec::from_iter(scalars.map(|it| Prepared::from(G2::mul_generator(&it))));
+        repeat(|backend, rng| {
+            for (point, key) in awkward_points(rng, keys.len()).into_iter().zip(&keys) {
+                assert!(Defect::of(backend, &[(point, key)]) == Defect::plainly(&[(point, key)]));
+                assert!(Defect::of(backend, &[(point, key), (times(point, -1), key)]).is_none());
+            }
+        });
+    }
+
     #[test]
     fn a_pairing_sees_only_the_part_in_g1() {
         repeat(|backend, rng| {
