@@ -7,7 +7,7 @@ use harbormint_protocol::{Federation, Unit};
 pub(super) fn pending(federation: &Federation, amendments: &Amendments) -> Vec<String> {
     Unit::show_on_this_thread(federation.charter().unit.clone());
     let waiting = amendments.pending(federation).into_iter().map(|(amendment, in_favour)| {
-        let changes = Vec::from_iter(amendment.changes.iter().map(|it| it.in_words(federation)));
+        let changes = amendment.in_words(federation);
         let (count, quorum, id) = (in_favour.len(), federation.t(), amendment.id());
         format!(
             "{}. This has {count} of {quorum} approvals: harbormint amend approve {id}",

@@ -98,7 +98,7 @@ fn waiting(
 
 fn changes(federation: &Federation, amendment: &Amendment) -> impl Iterator<Item = String> {
     Unit::show_on_this_thread(federation.charter().unit.clone());
-    amendment.changes.iter().map(|change| format!("  - {}", change.in_words(federation)))
+    amendment.in_words(federation).into_iter().map(|change| format!("  - {change}"))
 }
 
 fn name(federation: &Federation, guardian: GuardianId) -> &str {

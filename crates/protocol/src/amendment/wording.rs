@@ -2,19 +2,31 @@
 
 use std::time::Duration;
 
-use super::{Change, RotationTerms, Site, WindDown};
+use super::{Amendment, Change, RotationTerms, Site, WindDown};
 use crate::{Address, Federation, GuardianId, Payout, Seating};
 
+impl Amendment {
+    /// One sentence for each change, without its full stop. The amendment must be of this federation.
+    ///
+    /// Guardians are named by the roster before it, since their numbers pass to others.
+    pub fn in_words(&self, federation: &Federation) -> Vec<String> {
+        let chain = federation.amendments();
+        let all = chain.0.iter().map(|link| &link.amendment);
+        let earlier = all.take_while(|it| it.previous != self.previous);
+        let then = federation.after_seatings(earlier.filter_map(Self::seating));
+        self.changes.iter().map(|it| it.in_words(&then)).collect()
+    }
+}
+
 impl Change {
-    /// One sentence, without its full stop. The change must be of this federation.
-    pub fn in_words(&self, federation: &Federation) -> String {
+    fn in_words(&self, federation: &Federation) -> String {
         let time =
             |seconds: &u32| humantime::format_duration(Duration::from_secs((*seconds).into()));
         let name = |seat: &GuardianId| federation.guardian(*seat).map_or("nobody", |it| &it.name);
         match self {
             Self::MoveGuardian(guardian, Site { peer_address, client_address, url }) => format!(
                 "{} moves: guardians dial {peer_address}, clients {client_address}, and its pages are at {url}",
-                format_args!("Guardian {guardian} (now {})", name(guardian))
+                format_args!("Guardian {guardian} ({})", name(guardian))
             ),
             Self::MoveReserve(url) => format!("The reserve moves to {url}"),
             Self::ReplaceReserve(identity, url) => {
@@ -42,7 +54,7 @@ impl Change {
             Self::ChangeRoster(seating, terms) => {
                 let change = match &**seating {
                     Seating::Replace(seat, it) => format!(
-                        "{} is to become guardian {seat} (now {}), at {} and with the key {}, and gets that seat's key shares",
+                        "{} is to become guardian {seat} in place of {}, at {} and with the key {}, and gets that seat's key shares",
                         it.name,
                         name(seat),
                         it.site.peer_address,
@@ -53,10 +65,7 @@ impl Change {
                         it.name, it.site.peer_address, it.identity
                     ),
                     Seating::Remove(seat) => {
-                        format!(
-                            "Guardian {seat} (now {}) is to leave, and nobody takes its seat",
-                            name(seat)
-                        )
+                        format!("{} is to leave, and nobody takes its seat", name(seat))
                     }
                 };
                 format!("{change}. {}", Self::RotateKeys(*terms).in_words(federation))
@@ -64,7 +73,7 @@ impl Change {
             Self::SeatGuardian(seating) => match &**seating {
                 Seating::Replace(seat, it) => format!("{} is guardian {seat}", it.name),
                 Seating::Add(it) => format!("{} is a further guardian", it.name),
-                Seating::Remove(seat) => format!("The guardian that had number {seat} has left"),
+                Seating::Remove(seat) => format!("{} has left", name(seat)),
             },
             Self::ReshareKeyset(id, _) => format!("The next roster has its shares of keyset {id}"),
             Self::PayFees(Payout { account, amount }) => {

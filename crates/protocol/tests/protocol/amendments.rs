@@ -93,7 +93,8 @@ fn the_newest_change_of_each_kind_is_in_force() {
     for to in ["old", "new"] {
         let closes = Change::WindDown(WindDown { notice: line(to), successor: None });
         for change in [moves(1, to), Change::MoveReserve(line(to)), closes] {
-            assert!(change.in_words(&federation).contains(to));
+            let words = link(&federation, vec![change.clone()]).amendment.in_words(&federation);
+            assert!(words[0].contains(to));
             assert!(amend(&federation, change));
         }
     }
