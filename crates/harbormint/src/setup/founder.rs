@@ -18,7 +18,7 @@ use harbormint_transport::address::{check_gateway, every_interface};
 
 use super::{
     FederationFile, Identity, checks,
-    machine::{Machine, hand_over},
+    machine::Machine,
     prompts, protect,
     roster::{self, Site},
 };
@@ -72,7 +72,7 @@ pub struct Founder {
     // Gain: a founder that was cut short at the last step keeps its keys, and the others need not
     // start over (not measured). Off, since it cannot know by itself whether they finished. Give it
     // when they have, with the fingerprint that they read out. See journal/ceremony.md.
-    #[arg(long, value_name = "FINGERPRINT")]
+    #[arg(long, value_name = "FINGERPRINT", value_parser = parse_fingerprint)]
     finished: Option<Digest>,
 
     /// Where to listen for the others [default: all interfaces, on the port in our code]
@@ -113,12 +113,9 @@ impl Founder {
             println!("Then back up {}, and start `harbormint guardian`.", self.keys.display());
             return Ok(());
         }
-        let unit: harbormint_guardian_server::Config = self.machine.options("guardian")?;
-        let federation = unit.federation.context("guardian.toml must name a `federation`")?;
-        (self.keys, self.data, self.file.federation) = (unit.keys, unit.data, federation);
-        // The unit's user owns the folder that its data folder is in.
-        let home = self.data.parent().filter(|it| it.is_dir());
-        let home = home.with_context(|| format!("{} is in no folder", self.data.display()))?;
+        let unit = self.machine.guardian()?;
+        (self.keys, self.data) = (unit.keys.clone(), unit.data.clone());
+        self.file.federation = unit.federation.clone();
 
         // New terms beside an old key file are refused, as they are without the option.
         if self.mint.is_none() && self.keys.exists() {
@@ -130,16 +127,12 @@ impl Founder {
         } else {
             self.found(passphrase.as_ref())?;
         }
-        hand_over(&self.data, home)?;
-        hand_over(&self.keys, home)?;
         println!("Then back up {}. Nobody can make it again.\n", self.keys.display());
-        if passphrase.is_some() && unit.passphrase_file.is_none() {
-            println!("The unit needs the passphrase: see \"A passphrase\" in docs/operating.md.");
-            println!("Then run `systemctl enable --now harbormint-guardian`.");
+        if !unit.take_files(passphrase.is_some())? {
             return Ok(());
         }
         ensure!(
-            prompts::is_confirmed()?,
+            prompts::is_confirmed(io::stdin(), io::stdin().lock())?,
             "the guardian is not started. To be asked again, run `harbormint setup run --service`"
         );
         self.machine.start("guardian")?;
@@ -228,7 +221,8 @@ impl Founder {
 
     /// The one that the options describe, or else the one from the run before.
     fn charter(&self, passphrase: Option<&Passphrase>) -> Result<Charter> {
-        let (Some(name), Some(reserve)) = (self.mint.clone(), self.reserve.clone()) else {
+        let name = self.mint.as_deref().map(|it| it.trim().to_owned());
+        let (Some(name), Some(reserve)) = (name, self.reserve.clone()) else {
             return files::read_json(&self.charter).context("give the guardians' codes");
         };
         let mut guardians = roster::from_codes(&self.codes)?;
@@ -259,6 +253,15 @@ fn announce(federation: &Federation, keys: &GuardianKeys) {
     println!("Hear it from each of the other {} operators in person.", federation.n() - 1);
 }
 
+/// One that was read out is often typed in groups.
+pub fn parse_fingerprint(text: &str) -> Result<Digest> {
+    let digits = text.replace(|c: char| c.is_whitespace() || c == '-', "");
+    let count = digits.chars().count();
+    let expected =
+        || format!("a fingerprint is 64 of the characters 0-9 and a-f. This has {count}");
+    digits.parse().ok().with_context(expected)
+}
+
 pub fn parse_reserve(text: &str) -> Result<ReserveInfo> {
     let (key, url) = text.split_once(',').context("expected KEY,URL")?;
     let identity = key.trim().parse().context("a key is 64 hexadecimal digits")?;
@@ -268,4 +271,15 @@ pub fn parse_reserve(text: &str) -> Result<ReserveInfo> {
         "a public reserve needs https://, or no phone can deposit"
     );
     Ok(ReserveInfo { identity, url })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fingerprint_may_be_typed_in_groups_and_a_short_one_is_told_its_length() {
+        assert_eq!(parse_fingerprint(&" ABab".repeat(16)).unwrap(), Digest([0xab; 32]));
+        assert!(parse_fingerprint(&"a".repeat(63)).unwrap_err().to_string().ends_with("has 63"));
+    }
 }

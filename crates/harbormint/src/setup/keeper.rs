@@ -1,15 +1,18 @@
 //! The two steps of the reserve's keeper, before the ceremony and after it. Each is safe to repeat.
 
-use std::path::Path;
-
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{Digest, Federation, ReserveInfo};
 use harbormint_reserve_server::read_key;
 
-use super::{checks, machine::Machine, roster::Site};
-use crate::{acme::parse_domain, files, pages, reserve, serve};
+use super::{
+    checks,
+    founder::parse_fingerprint,
+    machine::{Machine, keep_federation},
+    roster::Site,
+};
+use crate::{acme::parse_domain, pages, reserve, serve};
 
 #[derive(Args)]
 pub struct Reserve {
@@ -26,6 +29,7 @@ pub struct Reserve {
 #[derive(Args)]
 pub struct Open {
     /// What every operator has read out after the ceremony.
+    #[arg(value_parser = parse_fingerprint)]
     fingerprint: Digest,
 
     /// Any guardian that runs, as in its code. It is asked for the federation file.
@@ -74,7 +78,7 @@ impl Open {
             federation.reserve_identity() == key(&machine)?,
             "that mint was founded with another reserve's key"
         );
-        keep(&gateway.federation, &federation)?;
+        keep_federation(&gateway.federation, &federation)?;
         machine.set("reserve", "mints", vec![&*gateway.federation.to_string_lossy()])?;
         machine.start("reserve")?;
         machine.start("serve")?;
@@ -87,16 +91,6 @@ impl Open {
         eprintln!("\nThe reserve has opened the mint's account. Give that link to the members.");
         Ok(())
     }
-}
-
-/// A guardian on this machine may have the file already. One of another mint is never replaced.
-fn keep(path: &Path, federation: &Federation) -> Result<()> {
-    if !path.exists() {
-        return files::write_json(path, federation);
-    }
-    let is_same = files::read_json::<Federation>(path)?.id() == federation.id();
-    ensure!(is_same, "{} is another mint's federation file", path.display());
-    Ok(())
 }
 
 fn key(machine: &Machine) -> Result<PublicKey> {

@@ -9,6 +9,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use harbormint_guardian_server::Config;
+use harbormint_protocol::Federation;
 use toml::{Table, Value};
 
 use crate::{config_file, files};
@@ -21,7 +23,25 @@ pub struct Machine {
     config_folder: PathBuf,
 }
 
+/// Where the guardian's unit looks for its files.
+pub struct GuardianUnit {
+    pub keys: PathBuf,
+    pub data: PathBuf,
+    pub federation: PathBuf,
+    /// The folder that `data` is in, which the unit's user owns.
+    home: PathBuf,
+    has_passphrase: bool,
+}
+
 impl Machine {
+    pub fn guardian(&self) -> Result<GuardianUnit> {
+        let Config { keys, data, federation, passphrase_file, .. } = self.options("guardian")?;
+        let federation = federation.context("guardian.toml must name a `federation`")?;
+        let home = data.parent().filter(|it| it.is_dir());
+        let home = home.with_context(|| format!("{} is in no folder", data.display()))?.into();
+        Ok(GuardianUnit { keys, data, federation, home, has_passphrase: passphrase_file.is_some() })
+    }
+
     /// The options that a server's unit starts it with.
     pub fn options<T: Args>(&self, server: &str) -> Result<T> {
         config_file::read(&self.file(server)?)
@@ -63,8 +83,33 @@ impl Machine {
     }
 }
 
+impl GuardianUnit {
+    /// Gives the unit's user its files. Returns false, and says what to do, if it could not open a key
+    /// file that `is_protected`.
+    pub fn take_files(&self, is_protected: bool) -> Result<bool> {
+        hand_over(&self.data, &self.home)?;
+        hand_over(&self.keys, &self.home)?;
+        let lacks_passphrase = is_protected && !self.has_passphrase;
+        if lacks_passphrase {
+            println!("The unit needs the passphrase: see \"A passphrase\" in docs/operating.md.");
+            println!("Then run `systemctl enable --now harbormint-guardian`.");
+        }
+        Ok(!lacks_passphrase)
+    }
+}
+
+/// Another server on this machine may have the file already. One of another mint is never replaced.
+pub fn keep_federation(path: &Path, federation: &Federation) -> Result<()> {
+    if !path.exists() {
+        return files::write_json(path, federation);
+    }
+    let is_same = files::read_json::<Federation>(path)?.id() == federation.id();
+    ensure!(is_same, "{} is another mint's federation file", path.display());
+    Ok(())
+}
+
 /// Gives `path`, with all that is in it, to the owner of the folder `home`.
-pub fn hand_over(path: &Path, home: &Path) -> Result<()> {
+fn hand_over(path: &Path, home: &Path) -> Result<()> {
     let give = || {
         let (owner, found) = (fs::metadata(home)?, fs::symlink_metadata(path)?);
         // What is theirs already may have been changed by them, and root follows none of it.

@@ -4,7 +4,7 @@ use std::{io::Write, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
-use clap::Args;
+use clap::{Arg, Args};
 use futures::future::join_all;
 use harbormint_client::amendments::{follow_invite, follow_mint};
 use harbormint_crypto::ed25519::SigningKey;
@@ -28,6 +28,7 @@ use reqwest::Method;
 use tokio::time::{Instant, sleep};
 
 use super::{
+    machine::{Machine, keep_federation},
     protect,
     roster::{self, Site},
 };
@@ -42,6 +43,8 @@ const HELP_PATIENCE: Duration = Duration::from_secs(20);
 const KEY_DRAWS_MAX: u32 = 1 << 24;
 
 #[derive(Args)]
+#[command(mut_arg("keys", unless_service))]
+#[command(mut_arg("data", |it| unless_service(it).help("A data folder of its own")))]
 pub struct Newcomer {
     /// The mint's invite code.
     #[arg(id = "mint", value_name = "INVITE")]
@@ -63,16 +66,42 @@ pub struct Newcomer {
     #[arg(long)]
     no_serve: bool,
 
+    /// Put the files where guardian.toml names them, and start the guardian's unit once it has the seat.
+    #[arg(long, conflicts_with = "no_serve")]
+    service: bool,
+
+    #[command(flatten)]
+    machine: Machine,
+
     #[command(flatten)]
     guardian: Config,
 }
 
+/// With `--service` the unit's path takes the place of this default.
+fn unless_service(path: Arg) -> Arg {
+    path.required(false).required_unless_present("service").default_value_if("service", "true", ".")
+}
+
 impl Newcomer {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
+        let unit = self.service.then(|| self.machine.guardian()).transpose()?;
+        if let Some(unit) = &unit {
+            (self.guardian.keys, self.guardian.data) = (unit.keys.clone(), unit.data.clone());
+            self.guardian.federation = Some(unit.federation.clone());
+        }
         tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?
             .block_on(self.join())?;
+        eprintln!("This guardian has its seat. Back up {}.", self.guardian.keys.display());
+        if let Some(unit) = unit {
+            if unit.take_files(self.guardian.passphrase_file.is_some())? {
+                self.machine.start("guardian")?;
+                eprintln!("It runs, now and at each boot.");
+            }
+            return Ok(());
+        }
+        eprintln!("From now on `harbormint guardian` starts it.");
         if self.no_serve {
             return Ok(());
         }
@@ -83,7 +112,8 @@ impl Newcomer {
     async fn join(&self) -> Result<()> {
         let federation = &fetch_federation(&self.invite, &Proxy::default(), PATIENCE).await?;
         follow_invite(federation, &self.invite, PATIENCE).await;
-        let Config { keys: key_file, data, passphrase_file, .. } = &self.guardian;
+        let Config { keys: key_file, data, federation: file, passphrase_file, .. } = &self.guardian;
+        file.iter().try_for_each(|it| keep_federation(it, federation))?;
         let passphrase = passphrase_file.as_deref().map(Passphrase::read).transpose()?;
         let save = |keys: &GuardianKeys| {
             files::replace_secret(
@@ -140,12 +170,7 @@ impl Newcomer {
             follow_mint(federation, None, PATIENCE).await;
         }
         save(&keys)?;
-        take_seat(federation, &keys.identity).await?;
-        eprintln!(
-            "This guardian has its seat. Back up {}. From now on `harbormint guardian` starts it.",
-            key_file.display()
-        );
-        Ok(())
+        take_seat(federation, &keys.identity).await
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::{
     io::{BufRead, BufReader},
+    os::unix::fs::PermissionsExt,
     path::PathBuf,
 };
 
@@ -310,8 +311,15 @@ fn four_grow_to_seven_and_outlive_their_founders_and_then_shrink() {
     for leaver in [1, 0, 0, 0] {
         mint.change(Some(leaver), true);
     }
+    let leaver = mint.roster[0].0.clone();
     mint.change(Some(0), false);
     use_the_reserve();
+
+    // Another guardian may have its number now.
+    let links = &mint.known.amendments().0;
+    let listed = Vec::from_iter(links.iter().flat_map(|it| it.amendment.in_words(&mint.known)));
+    assert!(listed.iter().any(|it| it.starts_with(&format!("{leaver} is to leave"))), "{listed:?}");
+    assert!(listed.contains(&format!("{leaver} has left")), "{listed:?}");
 
     assert_eq!(bob.succeeds(&format!("receive {old_token}"))["balance"]["spendable"], 100);
     let again = format!("receive {old_token} --direct --timeout 600");
@@ -337,4 +345,36 @@ fn a_call_straight_to_the_guardians_is_answered_by_a_roster_that_its_wallet_has_
         Network::over(bob.federation(), &[], &Default::default(), Duration::from_secs(300));
     let received = runtime.block_on(bob.receive(&network, &token)).unwrap();
     assert!(matches!(received, Progress::Done(_)), "{received}");
+}
+
+#[test]
+fn a_newcomer_on_a_machine_with_the_package_leaves_its_unit_all_that_it_needs() {
+    let folder = tempfile::tempdir().unwrap();
+    let mint = Changing::found(folder.path());
+    let home = folder.path().join("newcomer");
+    fs::create_dir(&home).unwrap();
+    let options = include_str!("../../../../deploy/config/guardian.toml");
+    let options = options.replace("/etc/harbormint", ".").replace("/var/lib/harbormint", ".");
+    fs::write(home.join("guardian.toml"), options).unwrap();
+    // In place of systemd, this reads the unit's files as its start would.
+    let script =
+        "#!/bin/sh\necho $* >> units; exec $PROGRAM guardian --check --config guardian.toml";
+    fs::write(home.join("systemctl"), script).unwrap();
+    fs::set_permissions(home.join("systemctl"), fs::Permissions::from_mode(0o755)).unwrap();
+
+    let address = mint.local.ports().guardian(GuardianId(4))[0].to_string();
+    let mut join = Command::new(PROGRAM);
+    join.args(["setup", "join", &mint.invite, "--service", "--name=New", "--address", &address]);
+    join.arg("--config-folder=.").current_dir(&home).env("PATH", &home).env("PROGRAM", PROGRAM);
+    let mut newcomer = Newcomer(join.stdout(Stdio::piped()).spawn().unwrap());
+    let mut said = BufReader::new(newcomer.0.stdout.take().unwrap()).lines();
+    let code = said.next().unwrap().unwrap();
+    for (_, keys, _) in &mint.roster[..3] {
+        let mut amend = Command::new(PROGRAM);
+        amend.args(["amend", "propose", "--add-guardian", &code, "--keys"]).arg(keys);
+        assert!(amend.output().unwrap().status.success());
+    }
+    assert!(newcomer.0.wait().unwrap().success());
+    let units = fs::read_to_string(home.join("units")).unwrap();
+    assert!(units.ends_with("restart harbormint-guardian\n"), "{units}");
 }
