@@ -85,6 +85,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [review-of-the-bank-and-upgrades](review-of-the-bank-and-upgrades.md): bank files, SIGTERM, staged programs and `doctor`, tried as a new operator would.
 - [review-of-the-bank-for-members](review-of-the-bank-for-members.md): enrolment, cash-out, tellers, statements and pledges, read and tried. A double credit, and what a restore costs.
 - [review-of-the-handover](review-of-the-handover.md): a separate check of replacing a guardian, and a fork by the leaver, f cheats and guardians that missed it.
+- [review-of-the-last-changes](review-of-the-last-changes.md): a separate check of resharing, the merged pairing, flow control and the changed tests, and a founding and a change of size by the manual.
 - [review-of-the-money-fixes](review-of-the-money-fixes.md): a separate check of the fixes that followed, the probe's runs, and a request that was paid twice across the upgrade.
 - [review-of-the-new-pipeline](review-of-the-new-pipeline.md): a separate check of ordering while verifying, named verifiers and batched deposits, and of the tests that they changed.
 - [a-shop-is-paid-once](a-shop-is-paid-once.md): cashing cheques and tokens under an order's tag, and one pointer for a page of orders.
