@@ -21,6 +21,8 @@ enum Step {
         len: usize,
         byte: u8,
     },
+    /// Inserts these keys in one call, each with a value of its own. Some keys come twice.
+    InsertAll(Vec<u16>),
     Snapshot {
         seal: bool,
     },
@@ -37,6 +39,7 @@ fn step() -> impl Strategy<Value = Step> {
     prop_oneof![
         4 => (0..KEYS, 1..200u16, len, any::<u8>())
             .prop_map(|(first, count, len, byte)| Step::Insert { first, count, len, byte }),
+        2 => prop::collection::vec(0..KEYS, 0..700).prop_map(Step::InsertAll),
         3 => any::<bool>().prop_map(|seal| Step::Snapshot { seal }),
         2 => Just(Step::Lookup),
         2 => (1..6u64).prop_map(|ms| Step::Wait { ms }),
@@ -71,6 +74,15 @@ fn run(seed: u64, steps: &[Step], reopen: bool) -> Vec<Manifest> {
                     for key in (first..first + count).map(key) {
                         store.insert(key, &vec![byte; len]);
                         model.entry(key).or_insert_with(|| vec![byte; len].into());
+                        unsealed.insert(key);
+                    }
+                }
+                Step::InsertAll(ref numbers) => {
+                    let values = (0u16..).map(|place| Bytes::from_owner(place.to_le_bytes()));
+                    let entries = Vec::from_iter(numbers.iter().copied().map(key).zip(values));
+                    store.insert_all(&entries);
+                    for (key, value) in entries {
+                        model.entry(key).or_insert(value);
                         unsealed.insert(key);
                     }
                 }
