@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use harbormint_ceremony::rotation::{Commitments, FalseDealing, deal};
+use harbormint_ceremony::rotation::{Commitments, FalseDealing, deal, open, reshare};
 use harbormint_protocol::{
-    Account, Act, Amendment, AmendmentStep, Amount, Ballot, Change, Dealt, Digest, Disclosure,
-    Endorsement, GuardianId, Link, NoteFee, Payout, Petition, Plea, Proposal, RotationStep,
-    RotationTerms, Seating, StagedVersion, WindDown,
+    Account, Act, Amendment, AmendmentStep, Amount, Ballot, Change, Dealing, DealingBody, Dealt,
+    Digest, Disclosure, Endorsement, GuardianId, Link, NoteFee, Payout, Petition, Plea, Proposal,
+    Resharing, RotationStep, RotationTerms, Seating, StagedVersion, WindDown,
 };
-use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
+use rand_core::SeedableRng;
 
 use crate::samples::*;
 
@@ -113,6 +113,36 @@ fn steps() {
                 }
                 _ => {}
             }
+        },
+    );
+}
+
+/// A cheat can sign whatever it likes, so each damaged body is signed anew.
+#[test]
+fn resharings() {
+    let (me, keys, ephemeral) = (GuardianId(0), &DEALT.guardians[0], key(9));
+    let mut recipients = Resharing::recipients(&None, federation());
+    recipients.push(key(8).public());
+    let resharing = Resharing { keyset: federation().keyset_specs()[0].id(), recipients };
+    let own = (&keys.shares[&resharing.keyset][..], &resharing);
+    let dealer = (me, &keys.identity);
+    let seed = reshare(federation(), Digest([1; 32]), dealer, own, &mut rng()).unwrap().body;
+    target("resharing", [seed.clone()]).fewer(20).check_every(50).run(
+        canonical::<DealingBody>,
+        |body| {
+            let body = DealingBody { ephemeral: ephemeral.public(), ..body };
+            let signatures = [&keys.identity, &ephemeral].map(|key| key.sign(&body.digest().0));
+            let dealing = Arc::new(Dealing { body, signatures });
+            if dealing.verify(federation()) && Commitments::of(&dealing, federation()).is_some() {
+                assert!(dealing.body.commitments == seed.commitments, "it deals another secret");
+                open(std::slice::from_ref(&dealing), dealer);
+            }
+            // The new ephemeral key has spoilt all shares, and that is the dealer's doing alone.
+            let complaint =
+                Some((me, Disclosure::new(&keys.identity, &ephemeral.public()).unwrap()));
+            assert!(
+                FalseDealing { dealing, complaint }.culprit(federation()).is_none_or(|it| it == me)
+            );
         },
     );
 }

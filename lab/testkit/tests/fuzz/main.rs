@@ -12,5 +12,6 @@ mod fuzz {
     mod amendments;
     mod clients;
     mod files;
+    mod mirror;
     mod peers;
 }
