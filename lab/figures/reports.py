@@ -52,6 +52,12 @@ class Report:
         for_each_sent = figures["guardian_cpu_us_per_request"]
         return float(for_each_sent * figures["requests_per_s"] / figures["reissues_per_s"])
 
+    def stolen(self) -> float | None:
+        """The most that a host took from a guardian's machine, in percent. 0.4 does not tell."""
+        machines = self.json.get("machines", [])
+        guardians = (it for it in machines if any("guardian" in part for part in it["parts"]))
+        return max((it["stolen"] for it in guardians), default=None)
+
     def breakdown(self) -> Json:
         """Where the time went: under a ramp's ceiling, or else in the report's window."""
         return (self.json.get("ramp") or {}).get("under_ceiling") or self.json

@@ -33,7 +33,8 @@ def headline(runs: list[Series]) -> Iterator[Row]:
         else:
             what = f"Reissues a second with the slowest 1% under a second, {series.row}"
             measured, limit = _each(series, _ceiling), _rate(series.most_per_s())
-        yield {"What": what, "Measured, in each run": f"**{measured}**", "Limit": limit}
+        cells = {"What": what, "Measured, in each run": f"**{measured}**", "Limit": limit}
+        yield cells | {"Stolen, %": _stolen(series)}
 
 
 def ramps(table: str, runs: list[Series]) -> Iterator[Row]:
@@ -45,6 +46,7 @@ def ramps(table: str, runs: list[Series]) -> Iterator[Row]:
             "most served": _each(series, lambda it: _rate(it.most_served())),
             "roofline": _rate(series.most_per_s()),
             "guardian's µs (least)": f"{guardian_us:,.0f} ({series.least_us():.0f})",
+            "stolen, %": _stolen(series),
             "setup": _setup(series),
         }
 
@@ -60,6 +62,7 @@ def steady(runs: list[Series]) -> Iterator[Row]:
             "floor": _floor(series),
             "served, %": _each(series, lambda it: f"{math.floor(it.json['served'] * 1e4) / 100:g}"),
             "result": _each(series, lambda it: "passed" if it.json["passed"] else "**failed**"),
+            "stolen, %": _stolen(series),
             "setup": _setup(series),
         }
 
@@ -146,7 +149,8 @@ def slowest(breakdown: Json) -> Iterator[Row]:
 
 def _table(rows: list[Row]) -> str:
     """It leaves out a column with nothing in it."""
-    headings = [*dict.fromkeys(heading for row in rows for heading in row if row[heading])]
+    columns = dict.fromkeys(heading for row in rows for heading in row)
+    headings = [it for it in columns if any(row.get(it) for row in rows)]
     cells: Iterable[list[str]] = ([row.get(it, "") for it in headings] for row in rows)
     return "".join(f"| {' | '.join(it)} |\n" for it in [headings, ["---"] * len(headings), *cells])
 
@@ -165,7 +169,12 @@ def _each(series: Series, cell: Callable[[Report], str]) -> str:
 
 def _ceiling(report: Report) -> str:
     rate, is_reached = report.ceiling()
-    return "none" if rate is None else "over " * (not is_reached) + _rate(rate)
+    ceiling = "none" if rate is None else "over " * (not is_reached) + _rate(rate)
+    return ceiling + "†" * (not report.json["passed"])
+
+
+def _stolen(series: Series) -> str:
+    return "; ".join(filter(None, (_whole(it.stolen()) for it in series.reports)))
 
 
 def _floor(series: Series) -> str:
