@@ -173,6 +173,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [runs-after-bug-500](runs/runs-after-bug-500.md): the probe, before and after bugs 500 to 699.
 - [runs-after-bug-640](runs/runs-after-bug-640.md): the probe, the fault workloads and what the fixes cost.
 - [last-runs](runs/last-runs.md): the tests ten times under load, and the long checks after bug 873.
+- [closing-checks](runs/closing-checks.md): the simulator, fuzzers, planted bugs, aarch64 and the README for 0.5, and the one seed that failed.
 - [last-caveats](runs/last-caveats.md): five caveats that had no verdict.
 - [long-runs](runs/long-runs.md): the bugs' first scripts, the storms, the fault workloads and an upgrade under load.
 - [A record against 179 promises](runs/record-against-179-promises.md): the separate tests behind [their table](runs/promises-at-5a532f41.md), and [the first list](runs/first-list-of-promises.md).
