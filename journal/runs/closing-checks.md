@@ -10,7 +10,7 @@ They ran on `302faeb9` unless a row says otherwise. That is before the mirror's 
 | simulator, `resizings` | seeds 12100000 to 12100034 | **12100033 failed,** and 34 passed |
 | fuzzers, seed 12001 | all 70 targets: 500,000 inputs for 48, 200,000 for 19, and 10,000 for three. The default is ten million | passed |
 | five new targets, seed 12001 | ten million inputs for each of the mirror's four, and 500,000 for resharings, of which 4,996 were signed and checked | passed |
-| planted bugs, with the tests of `8b176a2d` | 74 of about 2,600 | 54 caught, 20 do not build, none survived |
+| planted bugs, with the tests of `8b176a2d` | 73 of about 2,600 | 54 caught, 19 do not build, none survived |
 | `cargo xtask arm` | 61 tests under an emulator | passed |
 | the README's `demo`, `dev`, wallet and audit lines | in a fresh clone, with a release build of `4211c6ef` that was made elsewhere | all worked |
 | `cargo install --git`, without `--locked` | all libraries compiled | **not finished:** the program's own crate was still compiling |
