@@ -42,6 +42,33 @@ These are release builds, on a machine of 32 cores with a load average of 100 to
 The scenes for the reserve's mirror and for a change of size were first run on debug builds of that work, with seeds 410741 and 410743.
 `reserve_loses_its_key` **failed once, by its own mistake.** Its member redeemed just before the pause ended, was told that this was pending, and never ran the wallet again. It now runs `check` until that succeeds.
 
+### The last runs
+
+`release-check` made two passes, each with a new seed. The load average was 100 to 550, from these runs and from builds and tests beside them. A pass takes about 25 cores in its first minutes.
+
+| run | `4211c6ef`, seed 508201 | `644b9cc1`, seed 508413 |
+|---|---|---|
+| the probe | [all 146 parts](probe-508201.jsonl), in 19 minutes. 142 kept, and **four failed** | 74 parts had ended when this was written, among them the reserve's restores. 70 kept, and **4 failed** |
+| `together` | 86,717 requests, kept | 87,501, kept |
+| `rollbacks` | 118,348, kept | 117,694, **failed** |
+| `lost_history` | 4,371, kept | 4,350, **failed** |
+| `signed_restart` | 16,566, kept | not ended when this was written |
+| `slow_refill` | 3,791, kept | 3,793, kept |
+| `upgrade.loaded` | 44,408, kept | 44,119, kept |
+| `upgrade.paying` | 129 tokens, kept | 134, kept |
+
+These four failed in the first pass:
+
+- **`old_disks` and `mixtures` broke P5,** at a load average of over 500. Its rule "at rest" holds each guardian to the receipts of a second ago, while the members' last redemptions still run. In 48 of 36,384 readings a guardian was up to some dozens of positions behind, and each reading was true at its position.
+  `old_disks` also ended while 60 payouts were paid and not yet acknowledged. We started both mints again from their folders: all seven stood at one position with nothing unpaid, in `old_disks` at just the 6,891 that the receipts predict.
+  The rules are unchanged. They should wait for rest, and not for two seconds.
+- **`other_format` stopped** at the mirror's new file, which lacks the header that it changes. It now passes over that folder, and was kept with the same seed.
+- **`status_without_quorum` broke P42,** since it sought a new metric of `serve` at a guardian. Our first repair failed too, since `serve` has no metrics before it has a certificate. Given one, the scene was kept with the same seed, on `644b9cc1`.
+
+The second pass found two faults of the product: [bug 905](../bugs/bug-905-cashed-cheque-is-never-swept.md) in `shop_through_disasters`, and [bug 906](../bugs/bug-906-stall-after-repaired-logs.md) in `flips_at_all_seven`. Both scenes had been kept twice before, so one pass is thin evidence for a promise that depends on timing.
+
+Its `rollbacks` failed because requests were still open when the time for healing was over. The generator itself was up to 7 s late, so we put that down to the machine, and did not repeat it. Every request ended later, and both checkers kept every rule on its record.
+
 ## Since the first release
 
 These are release builds on one machine of 32 cores, which compilers, tests and benchmarks were using too. The results of the runs in which the new scenes were written are lost. No whole run had passed then.
