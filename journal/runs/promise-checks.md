@@ -48,7 +48,7 @@ The scenes for the reserve's mirror and for a change of size were first run on d
 
 | run | `4211c6ef`, seed 508201 | `644b9cc1`, seed 508413 |
 |---|---|---|
-| the probe | [all 146 parts](probe-508201.jsonl), in 19 minutes. 142 kept, and **four failed** | 74 parts had ended when this was written, among them the reserve's restores. 70 kept, and **4 failed** |
+| the probe | [all 146 parts](probe-508201.jsonl), in 19 minutes. 142 kept, and **four failed** | 76 parts had ended when this was written, among them the reserve's restores. 72 kept, and **4 failed** |
 | `together` | 86,717 requests, kept | 87,501, kept |
 | `rollbacks` | 118,348, kept | 117,694, **failed** |
 | `lost_history` | 4,371, kept | 4,350, **failed** |
@@ -68,6 +68,13 @@ These four failed in the first pass:
 The second pass found two faults of the product: [bug 905](../bugs/bug-905-cashed-cheque-is-never-swept.md) in `shop_through_disasters`, and [bug 906](../bugs/bug-906-stall-after-repaired-logs.md) in `flips_at_all_seven`. Both scenes had been kept twice before, so one pass is thin evidence for a promise that depends on timing.
 
 Its `rollbacks` failed because requests were still open when the time for healing was over. The generator itself was up to 7 s late, so we put that down to the machine, and did not repeat it. Every request ended later, and both checkers kept every rule on its record.
+
+Three more of its runs failed, and were not repeated:
+
+- **`lost_history`** demands that some guardian says that it waits at the gate. This time all seven had noticed their rollback, and said that they were recovering. The campaign stopped there, and never put the true folders back.
+  The mint rightly stayed closed, so 2,684 requests had no outcome, and four more rules failed for want of their receipts. No note was spent twice, and no reading was false. The assertion is too narrow, and is unchanged.
+- **`halt_and_back` broke P33.** The true folders waited with "the reserve knows of another block", so the restored guardians had ordered a block before they halted. The guide calls for a signed restart then, and the scene expects none. It is the [case seen before](#true-folders-that-wait-for-ever).
+- **`stuffing_leader` did not end,** since its cheat lost its term five times. It was kept in the first pass.
 
 ## Since the first release
 
