@@ -405,3 +405,4 @@ All are mended unless they say otherwise.
 - [899](bug-899-one-address-one-root.md): a payee that reuses an address recognizes a payer.
 - [900](bug-900-restored-reserve-exports-again.md): a restored reserve exported a payout again.
 - [901, 902](bug-901-restore-loses-later-entries.md): a restore lost all entries since the backup.
+- [905](bug-905-cashed-cheque-is-never-swept.md): a shop said `late` just before its own cashing, and never got the cheque again.

@@ -321,6 +321,37 @@ test("a shop's backup calls a sale paid, whatever its original has refused", asy
   assert.equal(answer.status, "paid");
 });
 
+for (const isBack of [true, false])
+  test(`a shop that says late just before its own cashing gets the money ${isBack ? "at once" : "later"}`, async (t) => {
+    const { world, ada, shop, request } = await shopping(t);
+    const image = await world.copyOf(shop);
+    const cashing = new Promise<Call>((resolve) => {
+      shop.network = (call) =>
+        call.url.endsWith("/submit") ? (resolve(call), SILENCE) : SOUND(call);
+    });
+    const viaImage: Network = async (call) => {
+      if (call.url !== PAY) return SOUND(call);
+      return json((await image.wallet.takeDelivery(JSON.parse(call.body as string))).answer);
+    };
+    ada.network = async (call) => {
+      if (call.url !== PAY) return SOUND(call);
+      void shop.wallet.takeDelivery(JSON.parse(call.body as string));
+      const inFlight = await cashing;
+      shop.lose();
+      inFlight.deliver();
+      ada.network = isBack ? viaImage : without(/shop/);
+      return json({ status: "late" });
+    };
+    const payment = await world.run(ada.wallet.pay(request));
+    assert.deepEqual([payment.progress, !!payment.proof], ["done", true]);
+    if (!isBack) {
+      await ada.start();
+      ada.network = viaImage;
+      await world.run(ada.wallet.resume());
+    }
+    assert.deepEqual([await ada.spendable(), await image.spendable()], [900n, 100n]);
+  });
+
 test("a payer asks about a shop's tag only once it is too late, and then knows its original's cheque", async (t) => {
   const { world, ada, shop, request, viaShop } = await shopping(t);
   const [twin, calls] = [await world.copyOf(ada), [] as string[]];

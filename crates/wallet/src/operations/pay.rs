@@ -186,7 +186,22 @@ impl Wallet {
         (proxy, patience): (&Proxy, Duration),
         number: u64,
     ) -> Result<Delivery, Error> {
-        let token = self.kept_token(number)?;
+        loop {
+            if let Some(ended) = self.deliver_once(network, (proxy, patience), number).await? {
+                return Ok(ended);
+            }
+        }
+    }
+
+    /// `None` means that the shop has refused a cheque which has since been found cashed. It may have lost
+    /// its store while the cashing was on its way, and then needs the cheque again to sweep it.
+    async fn deliver_once(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        (proxy, patience): (&Proxy, Duration),
+        number: u64,
+    ) -> Result<Option<Delivery>, Error> {
+        let (token, was_cashed) = (self.kept_token(number)?, self.proof(number)?.is_some());
         let request = self.request_of(number)?.ok_or(Error::NoToken(number))?;
         let origin = request.terms().origin().ok_or(Error::NoToken(number))?;
         check_gateway_via(origin, proxy)?;
@@ -198,23 +213,27 @@ impl Wallet {
                     None => Some(self.take_back(network, number).await?),
                 };
                 let is_cashed = self.prove_cheque(network, number).await?;
+                if is_cashed && !was_cashed && self.kept_for_shop(number)?.is_some() {
+                    return Ok(None);
+                }
                 self.stop_asking_shop(number)?;
                 // Another device may have paid. To ask sooner would tie this one's address to the order.
                 if refusal == ShopRefusal::Late && self.payment_of(&request)?.is_none() {
                     let _ = self.refuse_paid(network, &request).await;
                 }
                 let payment = self.store.operation(number)?.ok_or(Error::NoToken(number))?;
-                Ok(match is_cashed {
+                Ok(Some(match is_cashed {
                     true => Delivery::Paid(payment),
                     false => Delivery::Refused(refusal, back.unwrap_or(Progress::Done(payment))),
-                })
+                }))
             }
             Ok(signature) => self.store.transact(|| {
                 self.store
                     .acknowledge(number, &PaymentEvidence::Acknowledged(token.id(), signature))?;
                 let spent = BTreeSet::from_iter(token.notes.iter().map(|it| it.note.serial));
                 self.update_payment(number, &spent, Status::Spent)?;
-                Ok(Delivery::Paid(self.store.operation(number)?.ok_or(Error::NoToken(number))?))
+                let payment = self.store.operation(number)?.ok_or(Error::NoToken(number))?;
+                Ok(Some(Delivery::Paid(payment)))
             }),
         }
     }

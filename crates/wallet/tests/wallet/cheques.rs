@@ -5,17 +5,18 @@ use std::{sync::Arc, time::Duration};
 use axum::{Json, Router, routing::post};
 use harbormint_protocol::{Amount, Cheque, PaymentRequest, PaymentTerms, Salt};
 use harbormint_transport::http::proxy::Proxy;
-use harbormint_wallet::{Delivery, Keys, ShopRefusal, Status};
+use harbormint_wallet::{Delivery, Keys, PaidBy, ShopRefusal, Status};
 use serde_json::{Value, json};
-use tokio::net::TcpListener;
+use tokio::{
+    net::TcpListener,
+    sync::{mpsc, oneshot},
+};
 
 use crate::{Member, fake::World, host, restores::restored, words};
 
 const PRICE: Amount = Amount(41);
 
-/// A shop that gives this `status` to every delivery, and perhaps `cashes` it first.
-async fn shop(world: &Arc<World>, cashes: bool, status: &'static str) -> (Keys, PaymentRequest) {
-    let keys = words().keys(world.dealt.federation.id());
+async fn request_at_shop(keys: &Keys) -> (PaymentRequest, TcpListener) {
     let (salt, listener) =
         (Salt(host().random()).marked(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let terms = PaymentTerms {
@@ -26,8 +27,14 @@ async fn shop(world: &Arc<World>, cashes: bool, status: &'static str) -> (Keys, 
         expires: None,
         deliver_to: Some(format!("http://{}/", listener.local_addr().unwrap())),
     };
-    let (world, key) = (world.clone(), keys.payee_key(salt));
-    let request = PaymentRequest::sign(terms, &key).unwrap();
+    (PaymentRequest::sign(terms, &keys.payee_key(salt)).unwrap(), listener)
+}
+
+/// A shop that gives this `status` to every delivery, and perhaps `cashes` it first.
+async fn shop(world: &Arc<World>, cashes: bool, status: &'static str) -> (Keys, PaymentRequest) {
+    let keys = words().keys(world.dealt.federation.id());
+    let (request, listener) = request_at_shop(&keys).await;
+    let (world, key) = (world.clone(), keys.payee_key(request.terms().payee.salt));
     let signed = request.clone();
     let answer = move |Json(body): Json<Value>| async move {
         let cheque: Cheque = body["token"].as_str().unwrap().parse().unwrap();
@@ -124,4 +131,44 @@ async fn a_silent_shop_that_has_cashed_is_still_offered_the_cheque_and_a_restore
     assert!(image.overtaken_tokens().unwrap().is_empty());
     image.check_payment(&world.honest(), number).await.unwrap();
     assert!(image.proof(number).unwrap().is_some());
+}
+
+/// The shop has gone back to an image without the order, while its cashing is on its way to the mint.
+#[tokio::test]
+async fn a_shop_that_says_late_just_before_its_own_cashing_gets_the_money() {
+    let (world, seed) = (World::new(1), words());
+    let (mut ada, image) = (Member::funded(&world, 1000).await, Member::with_seed(&world, &seed));
+    let (keys, network) = (seed.keys(world.dealt.federation.id()), world.honest());
+    let (request, listener) = request_at_shop(&keys).await;
+    let (door, mut posts) = mpsc::unbounded_channel();
+    let pass_on = move |Json(body): Json<Value>| async move {
+        let (answer, answered) = oneshot::channel::<Value>();
+        door.send((body["token"].as_str().unwrap().to_owned(), answer)).unwrap();
+        Json(answered.await.unwrap())
+    };
+    tokio::spawn(axum::serve(listener, Router::new().route("/", post(pass_on))).into_future());
+    let serve = async {
+        while let Some((text, answer)) = posts.recv().await {
+            let tender = image.read_tender(&request, &text).unwrap();
+            let said = if image.paid_by(&network, &tender).await.unwrap() == PaidBy::This {
+                let takings = image.cash(&network, &tender).await.unwrap().unwrap();
+                image.sweep(&network, &[takings]).await.unwrap();
+                let signature = image.acknowledge(&request, tender.token_id());
+                json!({ "status": "paid", "signature": signature })
+            } else {
+                let key = keys.payee_key(request.terms().payee.salt);
+                world.order(text.parse::<Cheque>().unwrap().endorse(&key).into()).unwrap();
+                json!({ "status": "late" })
+            };
+            answer.send(said).unwrap();
+        }
+    };
+    let (number, left) = write(&world, &mut ada, &request).await;
+    tokio::select! {
+        biased;
+        ended = deliver(&world, &mut ada, number) => assert!(matches!(ended, Delivery::Paid(_))),
+        () = serve => panic!("the shop has stopped"),
+    }
+    assert_eq!(image.holds().spendable, PRICE, "the shop lacks its money");
+    assert_eq!((ada.holds(), ada.undelivered().unwrap()), (crate::spendable(left), vec![]));
 }

@@ -101,7 +101,8 @@ export async function deliverPayment(
   await store.update((purse) => {
     const payment = operationAt(purse, number);
     if (payment.kind !== "send") return;
-    delete payment.unanswered;
+    // A shop can have refused a cheque just before its own cashing was ordered. It is then asked again.
+    if (unanswered || !payment.cheque || answer?.status === "paid") delete payment.unanswered;
     if (!answer) return;
     // The member may have asked for it back meanwhile, and too late.
     if (answer.status === "paid") payment.proof = proofOfAnswer(request!, id, answer.signature);

@@ -90,8 +90,9 @@ export function canTakeBack(operation: Operation): boolean {
 export function beginReturning(purse: Purse, operation: Operation, mint: Federation): Operation {
   if (!canTakeBack(operation))
     throw new Problem(Code.notUnclaimed, "That payment cannot be taken back.");
-  const { token, notes, isUndelivered, refusal } = operation;
-  const isOpen = isUndelivered && !refusal;
+  const { token, notes, isUndelivered, refusal, cheque } = operation;
+  // If a cheque turns out to be cashed, its shop may need it to sweep, whatever it has said.
+  const isOpen = isUndelivered && (!refusal || !!cheque);
   const unanswered = isOpen ? { token: token!, tokenId: tokenId(notes) } : undefined;
   moveTo(operation, { ...at("returning"), unanswered });
   operation.feeQuoted = quoteReissue(notes, purse, mint.noteFee).fee + operation.fee;

@@ -153,5 +153,7 @@ export async function carry(
 ): Promise<void> {
   const name = `delivery ${payment.number}`;
   await runner.once(name, () => deliverPayment(context, payment, patienceMs));
-  await runner.finish(payment);
+  const ended = await runner.finish(payment);
+  const isFoundCashed = !payment.unanswered && ended.unanswered && ended.cheque && ended.proof;
+  if (isFoundCashed) await carry(context, runner, ended, patienceMs);
 }
