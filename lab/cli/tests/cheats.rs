@@ -167,6 +167,8 @@ fn assert_alerts_name_real_metrics(metrics: &str) {
         "predict_linear",
         // Only a server with a certificate has it.
         "harbormint_tls_expiry_timestamp_seconds",
+        // Only `serve` has it. The federation's tests of certificates read it there.
+        "harbormint_tls_renewal_failing",
         "turned_away",
         "no_payout_room",
         "not_live",
