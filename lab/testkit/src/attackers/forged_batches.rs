@@ -29,7 +29,9 @@ impl Attacker for ForgedBatches {
         self.smuggler.sending(cheat, letter);
         if let Some(Control::Report(mut report)) = letter.read(Channel::Control) {
             while let Some((author, tip)) = self.unseen.pop_first() {
-                report.tips[usize::from(author)] = tip;
+                // The author may belong to a larger roster than this report's.
+                let Some(reported) = report.tips.get_mut(usize::from(author)) else { continue };
+                *reported = tip;
                 cheat.did("false_attestation");
             }
             letter.rewrite(&Control::Report(report));
