@@ -13,7 +13,7 @@ They ran on `302faeb9` unless a row says otherwise. That is before the mirror's 
 | planted bugs, with the tests of `8b176a2d` | 73 of about 2,600 | 54 caught, 19 do not build, none survived |
 | `cargo xtask arm` | 61 tests under an emulator | passed |
 | the README's `demo`, `dev`, wallet and audit lines | in a fresh clone, with a release build of `4211c6ef` that was made elsewhere | all worked |
-| `cargo install --git`, without `--locked` | all libraries compiled | **not finished:** the program's own crate was still compiling |
+| `cargo install --git`, without `--locked` | it installed, and the same lines ran with it | all worked. In a first try our script took the invite of the earlier, stopped mint, so its wallet lines failed |
 
 ## The seed that failed
 
