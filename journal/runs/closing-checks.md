@@ -17,13 +17,13 @@ They ran on `302faeb9` unless a row says otherwise. That is before the mirror's 
 
 ## The seed that failed
 
-`cargo xtask simulate --ordeal resizings --replay 12100033` fails again with the same panic. It is in the attacker, at
+`cargo xtask simulate --ordeal resizings --replay 12100033` failed again with the same panic. It is in the attacker, at
 `lab/testkit/src/attackers/forged_batches.rs:32`. The cheat has heard a batch of the eighth guardian, and writes its tip into a report that has seven.
-No honest guardian panicked. It is not mended: the attacker should keep that tip until its reports have the lane.
+No honest guardian panicked. The attacker now leaves out a tip that its report has no lane for.
 
 The panic cuts the run short, and the checker then also says that the head at 23 does not follow from 22, and that a change is unaccounted for.
 The guardians' logs show that they seated the newcomer at position 23. We infer that the checker had not yet learnt that amendment.
-That is not shown until the attacker is mended and the seed runs to its end.
+With the attacker mended, the seed runs to its end and keeps every promise.
 
 ## The tail's map
 
