@@ -102,13 +102,13 @@ impl Restoration {
         Ok(Self { book, draft, folder: folder.into(), commits })
     }
 
-    /// The default witness: the first mint that had an account, with the amendments in the backup.
-    pub fn first_mint(&self) -> io::Result<Option<Federation>> {
+    /// The `named` mint, or else the first that had an account, with the amendments in the backup.
+    pub fn witness(&self, named: Option<Federation>) -> io::Result<Option<Federation>> {
         // The book's own has entered the backup's era, and would follow no later change of guardians.
         let first = self.book.tables.mints().map_err(io::Error::other)?.into_iter().next();
-        Ok(first.inspect(|first| {
-            let known = self.book.federations().filter(|it| it.id() == first.id());
-            known.for_each(|it| first.follow(&it.amendments().0));
+        Ok(named.or(first).inspect(|witness| {
+            let known = self.book.federations().filter(|it| it.id() == witness.id());
+            known.for_each(|it| witness.follow(&it.amendments().0));
         }))
     }
 
