@@ -38,6 +38,8 @@ pub const VERSIONS_WAIT_MAX: Duration = Duration::from_millis(300);
 pub const VERSION_BYTES_MAX: usize = 64;
 /// The least time between two polls for the reserve's mirror, so that a busy reserve's commits share a sync.
 pub const MIRROR_POLL_GAP: Duration = Duration::from_millis(10);
+/// How often peers are asked for that mirror while the reserve is away, until all have answered.
+pub const MIRROR_REFILL_GAP: Duration = Duration::from_secs(5);
 /// How often all of that mirror is read, since nothing else would notice rot in an old record.
 pub const MIRROR_SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// How often the reserve is asked for the mint's balance.

@@ -3,6 +3,8 @@
 //! The reserve waits for t such copies, but nothing here is on the way of a row or a request. No
 //! failure stops the guardian: a damaged copy is fetched anew.
 
+mod refill;
+
 use std::{
     fs::{self, File},
     io::ErrorKind,
@@ -16,6 +18,7 @@ use std::{
 
 use axum::{Extension, Router, body::Bytes, extract::DefaultBodyLimit, http::StatusCode, routing};
 use commonware_runtime::{Clock, Spawner};
+use harbormint_crypto::ed25519::PublicKey;
 use harbormint_guardian::{Setup, limits::RESERVE_RETRY_INTERVAL};
 use harbormint_mirror::{
     Head, LOG_BYTES_MAX, Log, Record,
@@ -41,24 +44,25 @@ pub(super) struct Store {
     folder: PathBuf,
     connection: Arc<Mutex<Option<Connection>>>,
     has_rotted: Arc<AtomicBool>,
+    /// Whether the reserve has left the last poll unanswered.
+    is_unserved: Arc<AtomicBool>,
 }
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 impl Store {
     pub fn new(data: &Path) -> Self {
-        Self { folder: data.join(FOLDER), connection: Arc::default(), has_rotted: Arc::default() }
+        let (connection, has_rotted, is_unserved) = Default::default();
+        Self { folder: data.join(FOLDER), connection, has_rotted, is_unserved }
     }
 
-    /// The page from which `reserve restore` reads. It answers in any phase of the guardian.
+    /// The page from which `reserve restore` and peers read. It answers in any phase of the guardian.
     pub fn page(&self, federation: Arc<Federation>) -> Router {
         let store = self.clone();
         let page = async move |Extension((_, allowance)): Extension<(SocketAddr, Allowance)>,
                                body: Bytes| {
             let _payment = allowance.pay(price::PAGE).await;
-            let signed = decode::<Signed<Fetch>>(&body).ok();
-            let question = signed.and_then(|it| it.open(&federation.reserve_identity()));
-            let question = question.ok_or(StatusCode::FORBIDDEN)?;
+            let question = open_question(&federation, &body).ok_or(StatusCode::FORBIDDEN)?;
             let read = move |log: Log| match question {
                 Fetch::Last => Ok(Vec::from_iter(log.last()?)),
                 Fetch::After(number) => log.page(number),
@@ -74,7 +78,7 @@ impl Store {
         self,
         context: impl Clock + Spawner,
         setup: &Setup<HttpReserve>,
-        space: impl Fn() -> Space + Send + 'static,
+        space: impl Fn() -> Space + Clone + Send + 'static,
     ) {
         let setup = Setup { reserve: setup.reserve.apart(), ..setup.clone() };
         context.spawn(async move |clock| {
@@ -82,27 +86,39 @@ impl Store {
             while !setup.controls.monitor().permissions().may_testify() {
                 clock.sleep(RESERVE_RETRY_INTERVAL).await;
             }
-            let (mut held, mut back, mut trouble) = (None, 0, None);
-            let mut next_scrub = clock.current();
-            loop {
-                let asked_at = clock.current();
-                if asked_at >= next_scrub {
-                    next_scrub = asked_at + MIRROR_SCRUB_INTERVAL;
-                    self.scrub();
-                }
-                // The mirror must not take the room with which the guardian stays in the federation.
-                let is_short = space() <= Space::Scarce;
-                let step = self.step(&setup, held.take(), &mut back, is_short).await;
-                held = step.as_ref().ok().copied().flatten();
-                let said = step.err().map(|it| it.to_string());
-                if let Some(error) = said.as_ref().filter(|_| said != trouble) {
-                    tracing::error!(%error, "the reserve's mirror cannot be stored");
-                }
-                trouble = said;
-                let gap = if held.is_some() { MIRROR_POLL_GAP } else { RESERVE_RETRY_INTERVAL };
-                clock.sleep_until(asked_at + gap).await;
-            }
+            // The mirror must not take the room with which the guardian stays in the federation.
+            let is_short = move || space() <= Space::Scarce;
+            let refill =
+                self.refill(&clock, (&setup.federation, &setup.keys.identity), is_short.clone());
+            futures::join!(self.poll_for_ever(&clock, &setup, is_short), refill);
         });
+    }
+
+    async fn poll_for_ever(
+        &self,
+        clock: &impl Clock,
+        setup: &Setup<HttpReserve>,
+        is_disk_short: impl Fn() -> bool,
+    ) {
+        let (mut held, mut back, mut trouble) = (None, 0, None);
+        let mut next_scrub = clock.current();
+        loop {
+            let asked_at = clock.current();
+            if asked_at >= next_scrub {
+                next_scrub = asked_at + MIRROR_SCRUB_INTERVAL;
+                self.scrub();
+            }
+            let step = self.step(setup, held.take(), &mut back, is_disk_short()).await;
+            self.is_unserved.store(matches!(step, Ok(None)), Relaxed);
+            held = step.as_ref().ok().copied().flatten();
+            let said = step.err().map(|it| it.to_string());
+            if let Some(error) = said.as_ref().filter(|_| said != trouble) {
+                tracing::error!(%error, "the reserve's mirror cannot be stored");
+            }
+            trouble = said;
+            let gap = if held.is_some() { MIRROR_POLL_GAP } else { RESERVE_RETRY_INTERVAL };
+            clock.sleep_until(asked_at + gap).await;
+        }
     }
 
     /// Polls after `held`, or else after the newest record. Returns what to poll after next, if the reserve has answered.
@@ -181,6 +197,14 @@ impl Store {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
             _ => Ok(()),
         }
+    }
+}
+
+/// The question in `body`, if the reserve's keeper or a guardian has signed it.
+fn open_question(federation: &Federation, body: &[u8]) -> Option<Fetch> {
+    match decode::<(PublicKey, Signed<Fetch>)>(body) {
+        Ok((peer, signed)) => federation.find(&peer).and_then(|_| signed.open(&peer)),
+        Err(_) => decode::<Signed<Fetch>>(body).ok()?.open(&federation.reserve_identity()),
     }
 }
 

@@ -22,8 +22,7 @@ pub struct Head {
 pub struct Header {
     /// The record before this one.
     pub previous: Head,
-    /// Unix time, which never falls along a log. If the reserve has gone back, it tells the new branch
-    /// from an abandoned one that a guardian still shows.
+    /// Unix time, which never falls along a log. Nothing is decided by it.
     pub time_ms: u64,
     /// Whether a commit ends here. A restore leaves out one that it has only in part.
     pub ends_commit: bool,

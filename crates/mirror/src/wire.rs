@@ -4,6 +4,7 @@
 //! |---|---|---|---|---|
 //! | `POST /mints/{mint}/mirror` | a guardian | the reserve | a guardian's key, and its signed [`Poll`] | a signed [`Offer`] |
 //! | `POST /mirror` | `reserve restore` | a guardian | a signed [`Fetch`] | a list of records |
+//! | the same | a guardian | a peer | its key, and its signed [`Fetch`] | the same |
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{FederationId, Nonce};
@@ -33,7 +34,7 @@ pub struct Offer {
     pub records: Option<Vec<Record>>,
 }
 
-/// The keeper's question, signed with the reserve's key.
+/// The keeper's question, signed with the reserve's key, or a guardian's, signed with its own.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Fetch {
     /// Only the newest record.

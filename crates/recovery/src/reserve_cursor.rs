@@ -123,6 +123,16 @@ impl ReserveCursor {
         self.standing() == Standing::Alone || self.pinned() >= Some(length)
     }
 
+    /// Whether a quorum has confirmed the folder, and no honest guardian has since shown that it is old.
+    pub fn is_confirmed(&self) -> bool {
+        self.pinned().is_some() && !self.is_outdated()
+    }
+
+    /// The journal's length at the keeper's word, while the reserve answers on that.
+    pub fn word_at(&self) -> Option<u64> {
+        self.word_at.filter(|_| self.standing() == Standing::Alone)
+    }
+
     /// What each guardian has reported. A model sorts these, to merge states that differ only in names.
     pub fn reported_mut(&mut self) -> &mut [Reported] {
         &mut self.guardians
@@ -139,7 +149,7 @@ impl ReserveCursor {
     }
 
     /// How much of the journal a quorum has pinned, once a quorum has confirmed it.
-    fn pinned(&self) -> Option<u64> {
+    pub fn pinned(&self) -> Option<u64> {
         let mut lengths = Vec::from_iter(self.guardians.iter().map(|it| it.pinned));
         *lengths.select_nth_unstable_by_key(self.quorum - 1, |it| Reverse(*it)).1
     }

@@ -18,6 +18,7 @@ use harbormint_reserve::{
 use rusqlite::{Connection, Result};
 
 use crate::{
+    basis::Bases,
     endorsements::{Delivery, Endorsements, stands},
     mirror::recorder::Recorder,
     tables::{self, Tables},
@@ -41,6 +42,7 @@ pub(crate) struct Book {
     pub bank_calls: BTreeSet<[u8; 32]>,
     /// A book in memory has no mirror.
     pub recorder: Option<Recorder>,
+    pub bases: Bases,
     mints: BTreeMap<Account, Mint>,
 }
 
@@ -81,9 +83,16 @@ impl Book {
             rows_written: 0,
             bank_calls: BTreeSet::new(),
             recorder: None,
+            bases: Bases::new(),
             mints,
         };
-        book.tables.replay(|it| count(&mut book.mints, &it)).map_err(io::Error::other)?;
+        let mut number = 0;
+        let note = |movement| {
+            number += 1;
+            count(&mut book.mints, &movement);
+            book.bases.note(number, &movement);
+        };
+        book.tables.replay(note).map_err(io::Error::other)?;
         book.load_amendments().map_err(io::Error::other)?;
         Ok(book)
     }
@@ -303,6 +312,7 @@ impl Book {
         }
         count(&mut self.mints, movement);
         tables.add_movement(movement.id(&self.identity.public()), movement)?;
+        self.bases.note(tables.length(), movement);
         let Some(payee) = to else { return Ok(()) };
         self.keep_enrolled(payee)?;
         self.collect_arrears(payee)

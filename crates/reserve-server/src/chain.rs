@@ -31,6 +31,17 @@ pub(crate) fn passes(connection: &Connection, head: JournalHead) -> Result<bool>
         || i64::try_from(head.length).is_ok() && query.exists((head.length, head.hash.0))?)
 }
 
+/// The heads after each of the journal's last `count` lines, newest first.
+pub(crate) fn last_heads(connection: &Connection, count: u32) -> Result<Vec<JournalHead>> {
+    let mut query =
+        connection.prepare("SELECT number, hash FROM chain ORDER BY number DESC LIMIT ?")?;
+    query
+        .query_map([count], |row| {
+            Ok(JournalHead { length: row.get(0)?, hash: Digest(row.get(1)?) })
+        })?
+        .collect()
+}
+
 impl Tables {
     /// The end of the journal.
     pub fn head(&self) -> Result<JournalHead> {

@@ -2,9 +2,15 @@
 //!
 //! [`ReserveCursor`] decides. This file feeds it the reports that come with the rows, and has calls
 //! wait for it. The reserve calls nobody. Every mint pins the whole journal, so one is enough: the
-//! *witness*. The others' reports matter only for their own deposits and payouts.
+//! *witness*. The others pin no more than it has, and their reports matter only for their own deposits
+//! and payouts.
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+    time::Duration,
+};
 
 use axum::{
     Extension, Json, Router,
@@ -30,9 +36,9 @@ use tokio::{
 
 use crate::{
     book::Book,
-    mirror::server::Mirror,
     price,
     server::{Caller, Desk, Reply, malformed},
+    uptime::Uptime,
 };
 
 pub(crate) fn routes() -> Router<Arc<Desk>> {
@@ -48,7 +54,7 @@ pub(crate) struct FreshnessSources {
     witness: Option<FederationId>,
     mints: BTreeMap<FederationId, watch::Sender<Reports>>,
     /// See [`Awaited::uptime_ms`].
-    started: Instant,
+    uptime: Uptime,
     /// See [`Awaited::length`].
     awaited: watch::Sender<u64>,
 }
@@ -57,8 +63,10 @@ struct Reports {
     cursor: ReserveCursor,
     /// The mint at the size that the reports are of.
     federation: Federation,
-    /// When each guardian last showed that the reserve has all its amendments.
-    has_links_at: BTreeMap<GuardianId, Instant>,
+    /// The uptime at which each guardian last showed that the reserve has all its amendments.
+    has_links_at: BTreeMap<GuardianId, Duration>,
+    /// Who has reported since the keeper's last word.
+    returned: BTreeSet<GuardianId>,
     /// The generation of each guardian's last pin that the journal extends.
     generations: BTreeMap<GuardianId, Option<Digest>>,
 }
@@ -94,8 +102,8 @@ impl FreshnessSources {
         let reports = |mint: &Federation| {
             let (cursor, federation) =
                 (ReserveCursor::new(mint.n(), mint.t()), mint.at_this_size());
-            let (has_links_at, generations) = Default::default();
-            (mint.id(), Reports { cursor, federation, has_links_at, generations })
+            let (has_links_at, returned, generations) = Default::default();
+            (mint.id(), Reports { cursor, federation, has_links_at, returned, generations })
         };
         let witness = named.or(mints.first().map(Federation::id));
         let mints = BTreeMap::from_iter(
@@ -107,7 +115,7 @@ impl FreshnessSources {
         if let Some(mint) = witness {
             tracing::info!(%mint, "members wait until this mint's guardians have confirmed the journal");
         }
-        Ok(Self { witness, mints, awaited: watch::Sender::new(0), started: Instant::now() })
+        Ok(Self { witness, mints, awaited: watch::Sender::new(0), uptime: Uptime::new() })
     }
 
     pub fn witness(&self) -> Option<FederationId> {
@@ -131,9 +139,31 @@ impl FreshnessSources {
         self.witness.is_none_or(|it| self.mints[&it].borrow().cursor.may_answer())
     }
 
-    /// Whether the reserve would know if `payee` were a mint that has wound down.
-    pub fn has_links(&self, payee: Account) -> bool {
-        self.mints.get(&FederationId(payee.0)).is_none_or(|it| it.borrow().has_links())
+    /// Whether t of the witness's guardians have confirmed the folder. It may still be alone.
+    pub fn is_confirmed(&self) -> bool {
+        self.witness.is_some_and(|it| self.mints[&it].borrow().cursor.is_confirmed())
+    }
+
+    /// How much t of the witness's guardians have pinned. It waits a moment for that to reach `wanted`.
+    pub async fn pinned_length(&self, wanted: Option<u64>) -> u64 {
+        let Some(witness) = self.witness else { return 0 };
+        let mut reports = self.mints[&witness].subscribe();
+        if let Some(length) = wanted {
+            self.ask_for_pin(length);
+            _ = timeout(AWAITED_HOLD, reports.wait_for(|it| it.cursor.pinned() >= wanted)).await;
+        }
+        reports.borrow().cursor.pinned().unwrap_or_default()
+    }
+
+    /// Whether the reserve is not alone, and would know if `payee` were a mint that has wound down.
+    pub fn may_take_deposit(&self, payee: Account) -> bool {
+        self.mints.get(&FederationId(payee.0)).is_none_or(|reports| {
+            self.standing() == Standing::Confirmed && reports.borrow().has_links(self.uptime.now())
+        })
+    }
+
+    fn ask_for_pin(&self, length: u64) {
+        self.awaited.send_if_modified(|it| std::mem::replace(it, length.max(*it)) < length);
     }
 
     /// Changes a mint's reports, and logs what that does to its standing.
@@ -157,15 +187,17 @@ impl FreshnessSources {
 impl Reports {
     /// Any t guardians include an honest one that has either pinned a lost movement, or seen the adoption.
     fn lineage(&self, run: Nonce) -> Option<Lineage> {
+        if self.cursor.standing() == reserve_cursor::Standing::Alone {
+            return Some(Lineage::Alone(run));
+        }
         let all = || self.generations.values();
         let agreed = all().find(|one| all().filter(|it| it == one).count() >= self.federation.t());
-        let is_alone = self.cursor.standing() == reserve_cursor::Standing::Alone;
-        agreed.copied().map(Lineage::Pinned).or(is_alone.then_some(Lineage::Alone(run)))
+        agreed.copied().map(Lineage::Pinned)
     }
 
     /// `amend` waits as long as the lease, if it cannot tell the reserve of a wind-down.
-    fn has_links(&self) -> bool {
-        self.has_links_at.values().filter(|it| it.elapsed() < DEPOSIT_LEASE).count()
+    fn has_links(&self, uptime: Duration) -> bool {
+        self.has_links_at.values().filter(|it| uptime < **it + DEPOSIT_LEASE).count()
             >= self.federation.t()
     }
 }
@@ -183,9 +215,12 @@ impl Hold<'_> {
         self.until_confirmed_by(mint).await
     }
 
-    /// Returns once the reserve would know of a wind-down of `mint`.
-    pub async fn until_has_links(&self, mint: FederationId) -> Result<(), Rejection> {
-        self.until(mint, Reports::has_links, Rejection::MintUnheard).await
+    /// Returns once the reserve [may take a deposit](FreshnessSources::may_take_deposit) for `mint`.
+    pub async fn until_may_take_deposit(&self, mint: FederationId) -> Result<(), Rejection> {
+        let FreshnessSources { witness, uptime, .. } = self.witnesses;
+        let is_watched = |it: &Reports| it.cursor.standing() == reserve_cursor::Standing::Confirmed;
+        self.until(witness.unwrap_or(mint), is_watched, Rejection::MintUnheard).await?;
+        self.until(mint, |it| it.has_links(uptime.now()), Rejection::MintUnheard).await
     }
 
     /// Returns the lineage in this `run`, once that is known.
@@ -195,22 +230,11 @@ impl Hold<'_> {
         self.witnesses.mints[&witness].borrow().lineage(run).ok_or(Rejection::MintUnheard)
     }
 
-    /// Returns once it may tell a verdict that rests on the first `length` movements.
+    /// Returns once it may give an answer that rests on the first `length` movements.
     pub async fn until_pinned(&self, length: u64) -> Result<(), Rejection> {
-        let FreshnessSources { witness, awaited, .. } = self.witnesses;
-        let Some(witness) = *witness else { return Ok(()) };
-        awaited.send_if_modified(|it| std::mem::replace(it, length.max(*it)) < length);
+        let Some(witness) = self.witnesses.witness else { return Ok(()) };
+        self.witnesses.ask_for_pin(length);
         self.until(witness, |it| it.cursor.may_tell(length), Rejection::Unpinned).await
-    }
-
-    /// Returns once t guardians have stored all commits so far, unless the reserve answers alone.
-    pub async fn until_mirrored(&self, mirror: &Mirror) -> Result<(), Rejection> {
-        match self.witnesses.standing() {
-            Standing::Alone => Ok(()),
-            _ => {
-                timeout_at(self.deadline, mirror.until_stored()).await.or(Err(Rejection::Unpinned))
-            }
-        }
     }
 
     async fn until_confirmed_by(&self, mint: FederationId) -> Result<(), Rejection> {
@@ -247,8 +271,8 @@ impl Desk {
         // Anybody can send a report again within a run, which must not renew the lease on deposits.
         let is_own = self.known.is_at((mint, guardian), source);
         // Nor must one that has waited in a socket, since a wind-down may have come meanwhile.
-        let (desk, started) = (self.clone(), self.witnesses.started);
-        let made = started + started.elapsed().min(Duration::from_millis(cursor.uptime_ms));
+        let made = self.witnesses.uptime.now().min(Duration::from_millis(cursor.uptime_ms));
+        let desk = self.clone();
         tokio::spawn(async move {
             let compared = desk.work(move |book| book.compare(mint, &cursor), ()).await;
             let Ok((comparison, has_links)) = compared else { return };
@@ -261,6 +285,7 @@ impl Desk {
                     reports.federation = signers;
                 }
                 reports.cursor.hear(guardian.index(), comparison);
+                reports.returned.insert(guardian);
                 if comparison.era == EraOrder::Same && comparison.pinned.is_some() {
                     reports.generations.insert(guardian, cursor.pin.generation);
                 }
@@ -269,7 +294,27 @@ impl Desk {
                     *latest = made.max(*latest);
                 }
             });
+            desk.end_word().await;
         });
+    }
+
+    /// The keeper's word lapses when the witness pins a later line. Once that is back, this gives it one.
+    async fn end_word(&self) {
+        let word_at = self.witnesses.witness.and_then(|witness| {
+            let Reports { cursor, federation, returned, .. } =
+                &*self.witnesses.mints[&witness].borrow();
+            cursor.word_at().filter(|_| cursor.is_confirmed() && returned.len() >= federation.t())
+        });
+        let Some(word_at) = word_at else { return };
+        let mark = move |book: &mut Book| {
+            if book.tables.length() <= word_at && !book.tables.is_copy()? {
+                book.mark()?;
+            }
+            Ok(book.tables.length())
+        };
+        if let Ok(length) = self.work(mark, ()).await {
+            self.witnesses.ask_for_pin(length);
+        }
     }
 }
 
@@ -314,7 +359,10 @@ async fn go_alone(
         return Err(Rejection::OtherRun.into());
     }
     for mint in desk.witnesses.mints.keys() {
-        desk.witnesses.change(*mint, |it| it.cursor.go_alone(word.length));
+        desk.witnesses.change(*mint, |it| {
+            it.cursor.go_alone(word.length);
+            it.returned.clear();
+        });
     }
     Ok(Json(()))
 }
@@ -341,6 +389,6 @@ async fn awaited(
         _ = timeout(AWAITED_HOLD, awaited.wait_for(|it| is_witness && *it > known.length)).await;
     }
     let length = if is_witness { *awaited.borrow() } else { 0 };
-    let uptime_ms = desk.witnesses.started.elapsed().as_millis() as u64;
+    let uptime_ms = desk.witnesses.uptime.now().as_millis() as u64;
     Ok(Json(Awaited { run: desk.run, uptime_ms, length }))
 }

@@ -6,6 +6,7 @@
 mod arrears;
 mod backup;
 mod bank;
+mod basis;
 mod board;
 mod book;
 mod chain;
@@ -26,6 +27,7 @@ mod refusals;
 mod schema;
 mod server;
 mod tables;
+mod uptime;
 mod verdicts;
 
 use harbormint_protocol::{Federation, Unit};

@@ -320,12 +320,25 @@ impl Desk {
         Ok(hold)
     }
 
-    /// Returns once the reserve may show `account`. An audit must read a mint's in any folder.
-    async fn until_shown(&self, account: Account) -> Result<(), Rejection> {
-        match self.federation(FederationId(account.0)) {
-            Ok(_) => Ok(()),
-            Err(_) => self.witnesses.hold().until_confirmed().await,
+    /// Signs what `read` finds of `account`, once guardians have pinned all that has changed it.
+    ///
+    /// A mint's account does not wait, since an audit must read it in any folder.
+    async fn show<S: Statement + Send + 'static>(
+        &self,
+        account: Account,
+        payment: impl Future<Output = Payment>,
+        read: impl FnOnce(&Book) -> rusqlite::Result<S> + Send + 'static,
+    ) -> Result<Signed<S>, Error> {
+        let hold = self.federation(FederationId(account.0)).is_err().then(|| self.witnesses.hold());
+        if let Some(hold) = &hold {
+            hold.until_confirmed().await?;
         }
+        let work = move |book: &mut Book| Ok((read(book)?, book.bases.of(account)));
+        let (statement, basis) = self.call(payment.await, work).await?;
+        if let Some(hold) = hold {
+            hold.until_pinned(basis).await?;
+        }
+        Ok(self.sign(statement))
     }
 
     pub fn federation(&self, mint: FederationId) -> Result<&Federation, Rejection> {
@@ -438,13 +451,13 @@ async fn transfer(
     let transfer = Authorized::verify(&desk.identity.public(), transfer)?;
     drop(payment);
     loop {
-        let has_links = desk.witnesses.has_links(payee);
+        let is_heard = desk.witnesses.may_take_deposit(payee);
         match desk
-            .judge(&caller, Some(&hold), move |book| book.judge_transfer(transfer, has_links))
+            .judge(&caller, Some(&hold), move |book| book.judge_transfer(transfer, is_heard))
             .await
         {
             Err(Error::Rejected(Rejection::MintUnheard)) => {
-                hold.until_has_links(FederationId(payee.0)).await?;
+                hold.until_may_take_deposit(FederationId(payee.0)).await?;
             }
             verdict => return Ok(Json(verdict?)),
         }
@@ -471,9 +484,8 @@ async fn balance(
     path: Result<Path<Account>, PathRejection>,
 ) -> Reply<Signed<Balance>> {
     let Path(account) = path.map_err(malformed)?;
-    desk.until_shown(account).await?;
-    let payment = caller.book.pay(price::LOOK_UP).await;
-    Ok(Json(desk.sign(desk.call(payment, move |book| book.balance(account)).await?)))
+    let payment = async { caller.book.pay(price::LOOK_UP).await };
+    Ok(Json(desk.show(account, payment, move |book| book.balance(account)).await?))
 }
 
 async fn show_folder(
@@ -501,9 +513,8 @@ async fn transfers(
 ) -> Reply<Signed<Transfers>> {
     let (Path(account), Query(Bookmark { after })) =
         (path.map_err(malformed)?, query.map_err(malformed)?);
-    desk.until_shown(account).await?;
-    let payment = caller.book.pay(price::page(PAGE_MOVEMENTS_MAX, 1)).await;
-    Ok(Json(desk.sign(desk.call(payment, move |book| book.transfers(account, after)).await?)))
+    let payment = async { caller.book.pay(price::page(PAGE_MOVEMENTS_MAX, 1)).await };
+    Ok(Json(desk.show(account, payment, move |book| book.transfers(account, after)).await?))
 }
 
 async fn journal(

@@ -1,7 +1,7 @@
 //! The rules for members' transfers and the keeper's adjustments. Each has at most one verdict.
 
 use harbormint_crypto::ed25519::PublicKey;
-use harbormint_protocol::{Amount, Era, FederationId, Nonce, TransferId};
+use harbormint_protocol::{Account, Amount, FederationId, Nonce, TransferId};
 use harbormint_reserve::{
     Adjustment, Direction, Holding, Movement, Refusal, Rejection, SignedTransfer, Transfer,
     limits::{FAUCET_AMOUNT_MAX, FAUCET_LOW_AMOUNT_MAX, FAUCET_LOW_SUPPLY, SUPPLY_MAX},
@@ -26,6 +26,7 @@ impl Book {
     /// Gives a transfer its one verdict, or repeats the verdict that it has.
     ///
     /// `has_links` says whether the reserve would know if the payee were a mint that has wound down.
+    /// One that is alone never does.
     pub fn transfer(&mut self, signed: SignedTransfer, has_links: bool) -> Answer<Verdict> {
         match Authorized::verify(&self.identity.public(), signed) {
             Ok(authorized) => self.judge_transfer(authorized, has_links),
@@ -169,8 +170,7 @@ impl Book {
 
     /// Only a mint that has run can have wound down. A deposit may wait for one that is yet to open.
     fn may_have_wound_down(&self, mint: FederationId) -> Result<bool> {
-        let rows = self.rows(mint)?;
-        Ok(!rows.rows.is_empty() || rows.era != Era::FIRST)
+        Ok(self.is_mint(Account(mint.0)) && self.rows(mint)?.has_opened)
     }
 
     /// Refuses for a reason that may pass. Without room for a record, the transfer stays undecided.

@@ -5,9 +5,10 @@ mod common;
 use std::{fs, ops::Range, path::Path};
 
 use common::{Cast, PAYEE, entry, redemption, run_waiting as run};
+use harbormint_mirror::{Log, wire::Poll};
 use harbormint_protocol::{
     Amendment, Amount, Change, Dealt, Digest, Endorsement, Era, Finding, GuardianId, JournalHead,
-    Link, ReserveCursor,
+    Link, Nonce, ReserveCursor, encode,
 };
 use harbormint_reserve::{
     Accounts, Awaited, Board, Cursor, CursorReport,
@@ -15,6 +16,7 @@ use harbormint_reserve::{
     Error, HttpReserve, RecordedTip, Refusal, Rejection, Reserve, Standing, Subject, TipKeeper,
     Transfer,
     limits::DEPOSIT_LEASE,
+    wire::Signed,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -53,11 +55,22 @@ async fn pinning<T>(
     guardians: Range<u8>,
     call: impl Future<Output = T>,
 ) -> T {
+    pinning_with(cast, reserve, guardians, async || cursor(cast, reserve).await, call).await
+}
+
+/// The same, while they report what `cursor` returns.
+async fn pinning_with<T>(
+    cast: &Cast,
+    reserve: &HttpReserve,
+    guardians: Range<u8>,
+    cursor: impl AsyncFn() -> Cursor,
+    call: impl Future<Output = T>,
+) -> T {
     let pin = async {
         let mut known = None;
         loop {
             known = reserve.awaited(known).await.ok();
-            report(cast, reserve, guardians.clone(), cursor(cast, reserve).await).await;
+            report(cast, reserve, guardians.clone(), cursor().await).await;
         }
     };
     tokio::select! {
@@ -199,7 +212,7 @@ fn the_keepers_word_holds_for_one_run_and_only_the_keeper_can_give_it() {
         run(&cast, folder.path(), async |reserve, url| {
             let status = reserve.status().await.unwrap();
             let word = harbormint_reserve::KeepersWord { run: status.run, length: status.length };
-            let sign = |key| harbormint_reserve::wire::Signed::new(key, word);
+            let sign = |key| Signed::new(key, word);
             let earlier = recording.replace(sign(&cast.dealt.reserve));
             for void in earlier.into_iter().chain([sign(&cast.member)]) {
                 let call = reqwest::Client::new().post(format!("{url}/alone")).json(&void);
@@ -225,11 +238,15 @@ fn a_deposit_needs_t_guardians_own_reports_that_the_reserve_has_their_amendments
         });
         Link { endorsements: endorsements.collect(), amendment }
     });
-    run(&cast, folder.path(), async |reserve, url| {
-        cast.keeper(&url).go_alone().await.unwrap();
+    run(&cast, folder.path(), async |reserve, _| {
+        assert_eq!(reserve.amend(ours.clone(), None).await, Ok(1));
+        // Guardians that are ahead in their amendments confirm the folder, and let no deposit in.
+        let ahead =
+            async || Cursor { amendments: rival.amendment.id(), ..cursor(&cast, &reserve).await };
+        pinning_with(&cast, &reserve, 0..5, ahead, reserve.transfer(cast.faucet(9, 0)))
+            .await
+            .unwrap();
         let sound = Cursor { amendments: ours.amendment.id(), ..cursor(&cast, &reserve).await };
-        reserve.transfer(cast.faucet(9, 0)).await.unwrap();
-        assert_eq!(reserve.amend(ours, None).await, Ok(1));
         // A stranger can send a report again.
         for guardian in (0..7).map(GuardianId) {
             let report = CursorReport::sign(
@@ -253,18 +270,90 @@ fn a_deposit_needs_t_guardians_own_reports_that_the_reserve_has_their_amendments
         assert_eq!(reserve.transfer(cast.deposit(1, 0)).await, Err(UNHEARD));
         let uptime_ms = cursor(&cast, &reserve).await.uptime_ms;
         report(&cast, &reserve, 0..5, Cursor { uptime_ms, ..sound }).await;
-        reserve.transfer(cast.deposit(1, 0)).await.unwrap();
+        pinning_with(&cast, &reserve, 0..5, ahead, reserve.transfer(cast.deposit(1, 0)))
+            .await
+            .unwrap();
     });
+}
+
+#[test]
+fn a_reserve_that_is_alone_takes_no_deposit_and_lets_nothing_unmirrored_be_pinned() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    run(&cast, folder.path(), async |reserve, url| {
+        pinning(&cast, &reserve, 0..5, reserve.transfer(cast.faucet(9, 0))).await.unwrap();
+        cast.keeper(&url).go_alone().await.unwrap();
+        reserve.transfer(payment(&cast, 0)).await.unwrap();
+        reserve.transfer(cast.faucet(9, 1)).await.unwrap();
+        assert_eq!(reserve.transfer(cast.deposit(1, 0)).await, Err(UNHEARD));
+        assert_eq!(pinnable(&reserve).await, 0);
+    });
+}
+
+/// Guardians' rows are not mirrored, so a restore from an early backup has none.
+#[test]
+fn a_mint_that_has_opened_gets_no_deposit_unheard_although_its_rows_are_gone() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    run(&cast, folder.path(), async |reserve, _| {
+        pinning(&cast, &reserve, 0..5, reserve.transfer(cast.faucet(9, 0))).await.unwrap();
+    });
+    let database = rusqlite::Connection::open(folder.path().join("reserve.sqlite")).unwrap();
+    database.execute("DELETE FROM guardian_rows", ()).unwrap();
+    drop(database);
+    run(&cast, folder.path(), async |reserve, url| {
+        cast.keeper(&url).go_alone().await.unwrap();
+        assert_eq!(reserve.transfer(cast.deposit(1, 0)).await, Err(UNHEARD));
+    });
+}
+
+/// How far a ledger that has pinned nothing may move its pin.
+async fn pinnable(reserve: &HttpReserve) -> u64 {
+    let excerpt = reserve.excerpt(ReserveCursor::default(), Subject::Extension { hashes: 0 });
+    excerpt.await.expect("it answers").head.length
+}
+
+/// Has five guardians say that they have stored the whole mirror.
+async fn mirror(cast: &Cast, reserve: &HttpReserve, folder: &Path) {
+    let database = rusqlite::Connection::open(folder.join("reserve.sqlite")).expect("it is there");
+    let (mint, held) = (cast.dealt.federation.id(), Log(&database).head().expect("it has a log"));
+    let polls = cast.dealt.guardians[..5].iter().map(async |keys| {
+        let poll = Signed::new(&keys.identity, Poll { mint, nonce: Nonce([0; 32]), held });
+        let body = encode(&(keys.identity.public(), poll));
+        reserve.long_poll(&format!("/mints/{mint}/mirror"), body).await.expect("it answers");
+    });
+    futures::future::join_all(polls).await;
+}
+
+/// The witness would otherwise confirm an image that lacks what the other mint has settled.
+#[test]
+fn another_mint_pins_no_more_than_the_witness_has() {
+    let (first, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    let second = second_mint(&first);
+    run(&first, folder.path(), async |reserve, _| {
+        pinning(&first, &reserve, 0..5, reserve.transfer(first.faucet(9, 0))).await.unwrap();
+    });
+    run(&second, folder.path(), async |other, url| {
+        let reserve = HttpReserve::new(&first.dealt.federation, Some(&url));
+        let whole = cursor(&first, &reserve).await;
+        report(&first, &reserve, 0..5, Cursor { pin: ReserveCursor::default(), ..whole }).await;
+        mirror(&first, &reserve, folder.path()).await;
+        assert_eq!((pinnable(&reserve).await, pinnable(&other).await), (1, 0));
+        report(&first, &reserve, 0..5, whole).await;
+        while pinnable(&other).await < 1 {}
+    });
+}
+
+fn second_mint(first: &Cast) -> Cast {
+    let dealt = Dealt::new(7, &mut ChaCha20Rng::seed_from_u64(2), |charter| {
+        charter.reserve.identity = first.dealt.reserve.public();
+    });
+    let dealt = Dealt { reserve: first.dealt.reserve.clone(), ..dealt.expect("7 fit") };
+    Cast { dealt, member: first.member.clone() }
 }
 
 #[test]
 fn only_the_witness_holds_members_up_and_f_cheats_do_not() {
     let (first, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
-    let dealt = Dealt::new(7, &mut ChaCha20Rng::seed_from_u64(2), |charter| {
-        charter.reserve.identity = first.dealt.reserve.public();
-    });
-    let dealt = Dealt { reserve: first.dealt.reserve.clone(), ..dealt.unwrap() };
-    let second = Cast { dealt, member: first.member.clone() };
+    let second = second_mint(&first);
     run(&first, folder.path(), async |reserve, _| drop(reserve.status().await.unwrap()));
     run(&second, folder.path(), async |other, url| {
         let reserve = HttpReserve::new(&first.dealt.federation, Some(&url));

@@ -10,6 +10,7 @@ pub fn all() -> Vec<Case> {
         crate::eras::cases(),
         crate::pin::cases(),
         crate::reserve::cases(),
+        crate::mirror::cases(),
     ]
     .into_iter()
     .flatten()

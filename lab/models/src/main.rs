@@ -1,4 +1,4 @@
-//! Exhaustive models of the rules against rollbacks. All but `eras` and `pin` run `harbormint-recovery` itself.
+//! Exhaustive models of the rules against rollbacks. All but `eras`, `pin` and `mirror` run `harbormint-recovery` itself.
 //!
 //! Change a model before you change its rule. Each has the rules, which must hold, and plausible
 //! variants, which must fail. A failure is printed as a shortest story that leads to it.
@@ -11,6 +11,7 @@
 //! | `eras` | sealing an era, rival restarts, and the era that follows |
 //! | `pin` | the pin on the reserve's journal, and adoption |
 //! | `reserve` | the reserve's starts and its board, with the product's own rules |
+//! | `mirror` | the reserve's log through images, restores, the keeper's word and a second mint |
 //!
 //! The tests search the small cases. This searches all, or those whose names begin with a PREFIX:
 //!
@@ -22,6 +23,7 @@ mod block_keys;
 mod cases;
 mod eras;
 mod halt;
+mod mirror;
 mod pin;
 mod reserve;
 mod search;

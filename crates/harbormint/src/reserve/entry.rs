@@ -79,12 +79,23 @@ pub async fn send(
     }
 }
 
+/// No answer of a reserve that is alone must pass for a confirmed one.
+fn warn_if_alone(status: &Status) {
+    if status.standing == Standing::Alone {
+        eprintln!(
+            "The reserve is alone, so what it enters now is not confirmed, and can be lost with its \
+             disk. Make a backup before you hand anything out."
+        );
+    }
+}
+
 impl Access {
     /// Makes sure that the reserve has the key `identity`, and has amounts shown in its unit.
     pub async fn greet<'a>(&'a self, identity: &'a SigningKey) -> Result<(Keeper<'a>, Status)> {
         let keeper = Keeper { url: &self.url, identity };
         let status = keeper.status().await?.with_context(|| self.other_key())?;
         Unit::show_on_this_thread(status.unit.clone());
+        warn_if_alone(&status);
         Ok((keeper, status))
     }
 
@@ -93,8 +104,9 @@ impl Access {
         let (keeper, _) = self.greet(&identity).await?;
         match keeper.go_alone().await?.standing {
             Standing::Alone => say(
-                "The reserve answers without its guardians, until it stops or they confirm a later \
-                 movement. Nobody would notice if it lost what it does meanwhile, so keep records.",
+                "The reserve answers without its guardians, until it stops or they are back. It takes \
+                 no deposit. Nothing that it enters meanwhile is confirmed, and nobody would notice \
+                 its loss, so make a backup after each entry.",
             ),
             Standing::Confirmed => say("Its guardians confirm the reserve. It needs no word."),
             Standing::Outdated => bail!(
@@ -141,15 +153,16 @@ impl Entry {
         let amount = amount.context("nothing was changed")?;
         let reference = Adjustment::reference_of(&name);
         let adjustment = Adjustment { account: account.0, direction, amount, reference };
+        warn_if_alone(&status);
+        if is_named {
+            // The entry stands without it: a statement then only lacks the reference's text.
+            let _ = send(keeper, &status, from_records, Order::Name(name)).await;
+        }
         let outcome = if from_records {
             keeper.replay(adjustment).await
         } else {
             keeper.adjust(adjustment).await
         };
-        if is_named && matches!(outcome, Ok(()) | Err(Error::Rejected(Rejection::Undecided))) {
-            // The entry stands without it: a statement then only lacks the reference's text.
-            let _ = send(keeper, &status, from_records, Order::Name(name)).await;
-        }
         let amount = match status.unit {
             Some(_) => amount.to_string(),
             None => format!("{amount} of the smallest unit"),

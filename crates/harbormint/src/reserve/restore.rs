@@ -4,9 +4,11 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use harbormint_client::amendments::follow_mint;
-use harbormint_protocol::Federation;
+use futures::future::join_all;
+use harbormint_client::amendments::{follow, follow_mint};
+use harbormint_protocol::{Federation, Invite};
 use harbormint_reserve_server::{Heard, Restoration};
+use harbormint_transport::{address::server_url, http::proxy::Proxy};
 
 use crate::{files, operator::say};
 
@@ -26,49 +28,79 @@ pub struct Command {
     #[arg(long, value_name = "FILE")]
     witness: Option<PathBuf>,
 
+    /// An invite, or the URL of a guardian or a gateway, if all guardians have moved since the backup.
+    #[arg(long, value_name = "INVITE|URL", value_parser = parse_via)]
+    via: Option<Urls>,
+
     /// Go on even if too few guardians answer. Entries that only the others have are then lost.
     #[arg(long)]
     accept_loss: bool,
+}
+
+#[derive(Clone)]
+struct Urls(Vec<String>);
+
+fn parse_via(text: &str) -> Result<Urls> {
+    if let Ok(invite) = text.parse::<Invite>() {
+        return Ok(Urls(invite.urls().map(String::from).collect()));
+    }
+    let url = server_url(text)
+        .ok()
+        .context("expected an invite, or a URL such as https://guardian.example.org")?;
+    Ok(Urls(vec![url]))
 }
 
 impl Command {
     pub async fn run(self) -> Result<()> {
         let (from, to) = (self.file.display(), self.data.display());
         let restored = self.restore().await;
-        let (length, is_whole) =
+        let (length, is_whole, left_out) =
             restored.with_context(|| format!("cannot restore {from} to {to}"))?;
         let holds = match is_whole {
             true => "with all that the guardians have confirmed",
             false => "and may lack later entries",
         };
+        if left_out > 0 {
+            say(&format!(
+                "The backup's last {left_out} lines are left out, since the guardians have confirmed \
+                 others in their place. Repeat your entries among them: see \"If entries are lost\" \
+                 in docs/reserve.md."
+            ))?;
+        }
         say(&format!(
-            "{to} holds the journal up to movement {length}, {holds}. Start the reserve on it, and go \
-             on with \"Restoring a backup\" in docs/reserve.md."
+            "{to} holds the journal up to movement {length}, {holds}. If the reserve has answered \
+             alone since the backup, look for the entries of that time. Start the reserve on it, and \
+             go on with \"Restoring a backup\" in docs/reserve.md."
         ))
     }
 
-    /// Returns the journal's length, and whether t guardians have been heard.
-    async fn restore(&self) -> Result<(u64, bool)> {
+    /// Returns the journal's length, whether t guardians have been heard, and [`Heard::left_out`].
+    async fn restore(&self) -> Result<(u64, bool, usize)> {
         let named = self.witness.as_deref().map(files::read_json::<Federation>).transpose()?;
         let mut restoration = Restoration::begin(&self.file, &self.data)?;
-        let Some(witness) = named.or(restoration.first_mint()?) else {
+        let Some(witness) = restoration.witness(named)? else {
             ensure!(
                 self.accept_loss,
                 "the backup is from before any mint had an account. Give the mint's federation file \
                  as --witness, or --accept-loss if there is no mint yet"
             );
-            return Ok((restoration.finish()?, false));
+            return Ok((restoration.finish()?, false, 0));
         };
+        let (proxy, via) = (&Proxy::default(), self.via.iter().flat_map(|it| &it.0));
+        let ask = |url| tokio::time::timeout(AMENDMENTS_TIMEOUT, follow(&witness, url, proxy));
+        join_all(via.map(String::as_str).map(ask)).await;
         follow_mint(&witness, None, AMENDMENTS_TIMEOUT).await;
-        let Heard { guardians, failures } = restoration.catch_up(&witness).await?;
+        let Heard { guardians, failures, left_out } = restoration.catch_up(&witness).await?;
         let needed = witness.t();
         ensure!(
             guardians >= needed || self.accept_loss,
-            "it takes the mirrors of {needed} guardians, and only {guardians} can be used. Run this \
-             again once more are up. If they never will be, add --accept-loss\n{}",
+            "it takes the mirrors of {needed} guardians, and only {guardians} can be used:\n{}\n\
+             Run this again once more are up, and with your latest backup. If they have moved, give \
+             an invite or the URL of one of them as --via. If another mint is the witness, name it \
+             with --witness. Only if their mirrors are gone for good, add --accept-loss",
             failures.join("\n")
         );
         failures.iter().for_each(|it| tracing::warn!("went on without the guardian at {it}"));
-        Ok((restoration.finish()?, guardians >= needed))
+        Ok((restoration.finish()?, guardians >= needed, left_out))
     }
 }

@@ -41,6 +41,7 @@ mod races;
 mod rates;
 mod readiness;
 mod relay;
+mod reserve_confirmed;
 mod reserve_copies;
 mod reserve_files;
 mod reserve_lost;

@@ -331,7 +331,6 @@ fn an_image_from_just_after_the_keepers_word_gives_no_verdict_behind_the_pin() {
         image(data, local.layout().root().join("old"));
         local.start_all().unwrap();
         pay_40(&member, &ada, 1).await.unwrap();
-        until_all(local, |it| it.pin.head.length == 2);
         put_back(local, r#"rm -r "$1"; mv "$2" "$1""#);
         assert_eq!(pay_40(&member, &ada, 2).await.map_err(|it| it.code()), Err(626));
     });

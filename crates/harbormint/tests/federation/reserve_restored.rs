@@ -29,30 +29,30 @@ use crate::{
     shell::{Shell, wait_until},
 };
 
-const BACK_UP: &str = "backup reserve.backup";
-const RESTORE: &str = "restore reserve.backup";
+pub const BACK_UP: &str = "backup reserve.backup";
+pub const RESTORE: &str = "restore reserve.backup";
 
-fn on_folder(local: &Local, order: &str) -> String {
+pub fn on_folder(local: &Local, order: &str) -> String {
     format!("reserve {order} --data {}", local.layout().data(Node::Reserve).display())
 }
 
-fn lose_the_disk(local: &mut Local) {
+pub fn lose_the_disk(local: &mut Local) {
     local.kill(Node::Reserve).unwrap();
     fs::remove_dir_all(local.layout().data(Node::Reserve)).unwrap();
 }
 
-fn reopen(local: &mut Local, shell: &Shell) {
+pub fn reopen(local: &mut Local, shell: &Shell) {
     shell.succeed(&on_folder(local, "confirm"));
     local.start(Node::Reserve).and_then(|()| local.wait_until_ready(Node::Reserve)).unwrap();
 }
 
-fn restore(local: &mut Local, shell: &Shell, order: &str) {
+pub fn restore(local: &mut Local, shell: &Shell, order: &str) {
     lose_the_disk(local);
     shell.succeed(&on_folder(local, order));
     reopen(local, shell);
 }
 
-fn mirror_of(local: &Local, number: u8) -> PathBuf {
+pub fn mirror_of(local: &Local, number: u8) -> PathBuf {
     local.layout().data(guardian(number)).join("mirror")
 }
 
@@ -63,7 +63,7 @@ fn tamper(local: &Local, number: u8, statement: &str) {
 }
 
 /// Returns once these guardians have the reserve's newest record.
-fn until_mirrored(local: &Local, numbers: impl Iterator<Item = u8> + Clone) {
+pub fn until_mirrored(local: &Local, numbers: impl Iterator<Item = u8> + Clone) {
     let newest = |file: PathBuf| {
         let query = "SELECT hash FROM mirror ORDER BY number DESC LIMIT 1";
         let database = file.exists().then(|| Connection::open(file).unwrap())?;

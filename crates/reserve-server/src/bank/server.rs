@@ -7,7 +7,7 @@ use axum::{
     extract::{State, rejection::JsonRejection},
     routing::post,
 };
-use harbormint_bank::orders::{Answer, Call};
+use harbormint_bank::orders::{Answer, Call, Order};
 use harbormint_reserve::{BankAccount, Enrolled, Enrolment, Rejection, wire::Signed};
 
 use crate::{
@@ -34,20 +34,25 @@ async fn bank(
     if call.run != desk.run {
         return Err(Rejection::OtherRun.into());
     }
+    let nonce = call.nonce;
+    // A name comes just before its entry, whose line confirms both.
+    if matches!(call.order, Order::Name(_)) {
+        let outcome = desk.call(payment, move |book| book.bank(call, None)).await??;
+        return Ok(Json(desk.sign(Answer { nonce, outcome })));
+    }
     let may_repair = call.is_replay && !call.order.lets_money_out();
     let hold = desk.hold_unless_repairing(payment, move |_| may_repair).await?;
     let lineage = match hold.as_ref().filter(|_| call.order.lets_money_out()) {
         Some(hold) => Some(hold.lineage(desk.run).await?),
         None => None,
     };
-    let nonce = call.nonce;
-    let work = move |book: &mut Book| Ok((book.bank(call, lineage)?, book.tables.length()));
+    let work = move |book: &mut Book| {
+        Ok((book.marked(|book| book.bank(call, lineage))?, book.tables.length()))
+    };
     let (outcome, length) = desk.work(work, ()).await?;
     let outcome = outcome?;
     if let Some(hold) = hold {
         hold.until_pinned(length).await?;
-        // Some orders add no line to the journal.
-        hold.until_mirrored(&desk.mirror).await?;
     }
     Ok(Json(desk.sign(Answer { nonce, outcome })))
 }
@@ -58,7 +63,8 @@ async fn enrol(
     body: Result<Json<Signed<Enrolment>>, JsonRejection>,
 ) -> Reply<Signed<Enrolled>> {
     let Json(signed) = body.map_err(malformed)?;
-    desk.witnesses.hold().until_confirmed().await?;
+    let hold = desk.witnesses.hold();
+    hold.until_confirmed().await?;
     let payment = caller.book.pay(price::TRANSFER).await;
     let asked = Enrolment::open(signed, &desk.identity.public()).ok_or(Rejection::BadSignature)?;
     if asked.payee.as_ref().is_some_and(|it| it.iban.len() + it.name.len() > BankAccount::BYTES_MAX)
@@ -66,7 +72,14 @@ async fn enrol(
         return Err(Rejection::Malformed.into());
     }
     let unit = crate::common_unit(&desk.mints);
+    // A wallet pays a cash-out address as soon as it has it, and only this row says whose that is.
+    // A reference is derived, and money that comes for a lost one waits for the next enrolment.
+    let needs_mark = asked.payee.is_some();
     let enrol = move |book: &mut Book| book.enrol_self(asked, unit.as_ref());
-    let enrolled = desk.call(payment, |book| book.mirrored_if_money_moves(enrol)).await??;
+    let work =
+        move |book: &mut Book| Ok((book.for_free(needs_mark, enrol)?, book.bases.of_marks()));
+    let (enrolled, basis) = desk.call(payment, work).await?;
+    let enrolled = enrolled?;
+    hold.until_pinned(basis).await?;
     Ok(Json(desk.sign(enrolled)))
 }

@@ -32,7 +32,7 @@ pub(crate) async fn excerpt(
         // Only this kind moves a pin. A guardian asks for the hashes before the line that it needs.
         Subject::Extension { hashes } => {
             let wanted = question.pin.head.length.saturating_add(u64::from(hashes) + 1);
-            desk.pinnable_length(wanted).await
+            desk.pinnable_length(mint, wanted).await
         }
         _ => 0,
     };

@@ -3,7 +3,7 @@
 //! 1. Each commit adds its changes to the log, in the same transaction ([`recorder`]).
 //! 2. The witness's guardians fetch the log, and say how much they have stored ([`server`]).
 //! 3. An excerpt shows only as much of the journal as t of them have stored. So no ledger pins more, and
-//!    every verdict, deposit and payout that waits for a pin has waited for the mirror too.
+//!    every answer that waits for [a pin](crate::basis) has waited for the mirror too.
 //! 4. A restore adds to its backup what the guardians have ([`replay`]).
 
 mod changes;

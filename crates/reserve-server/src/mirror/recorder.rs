@@ -18,18 +18,36 @@ pub(crate) struct Recorder {
     /// The next record's, but for what depends on its commit.
     next: Header,
     folder: PathBuf,
+    /// The [last backup](backup::last_record), and how many free calls this run has recorded since.
+    free_calls: (u64, u32),
 }
+
+/// The free calls that are recorded between two backups. They take about 15 MB.
+const FREE_CALLS_MAX: u32 = if cfg!(test) { 3 } else { 20_000 };
 
 impl Recorder {
     pub fn new(connection: &Connection, folder: &Path) -> Result<Self> {
         let next = Log(connection).last()?.map(|it| Header { previous: it.head(), ..it.header });
         let (pending, next) = (Pending::watch(connection)?, next.unwrap_or_default());
-        Ok(Self { pending, next, folder: folder.into() })
+        Ok(Self {
+            pending,
+            next,
+            folder: folder.into(),
+            free_calls: (backup::last_record(folder), 0),
+        })
     }
 
     /// The number of the newest record.
     pub fn newest(&self) -> u64 {
         self.next.previous.number
+    }
+
+    /// Counts a free call, and returns whether there is room to record it.
+    fn take_room(&mut self) -> bool {
+        let (backup, count) = &mut self.free_calls;
+        let last = backup::last_record(&self.folder);
+        *count = if std::mem::replace(backup, last) == last { count.saturating_add(1) } else { 1 };
+        *count <= FREE_CALLS_MAX
     }
 
     /// Moves full records from `bytes` to the log, and leaves something for the commit's last.
@@ -40,7 +58,7 @@ impl Recorder {
         Ok(())
     }
 
-    #[allow(clippy::disallowed_methods, reason = "it must order the records of two machines")]
+    #[allow(clippy::disallowed_methods, reason = "the header has it, for people to read")]
     fn add(&mut self, log: Log, key: &SigningKey, bytes: &[u8], ends_commit: bool) -> Result<()> {
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         self.next = Header { time_ms: self.next.time_ms.max(now_ms), ends_commit, ..self.next };
@@ -74,10 +92,13 @@ impl Book {
         Ok(())
     }
 
-    /// Runs a call that any stranger may make for free. Its changes are mirrored only if it moves
-    /// money, or strangers could fill the guardians' disks.
-    pub fn mirrored_if_money_moves<T>(
+    /// Runs a call that any stranger may make for free, and adds a mark if it changes a row and `needs_mark`.
+    ///
+    /// Strangers must not fill the guardians' disks. So once there is no room for such calls, one that
+    /// moves no money is neither mirrored nor marked.
+    pub fn for_free<T>(
         &mut self,
+        needs_mark: bool,
         call: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
         let Some(pending) = self.recorder.as_ref().map(|it| it.pending.clone()) else {
@@ -85,9 +106,41 @@ impl Book {
         };
         let (bytes, length) = (pending.lock().len(), self.tables.length());
         let answer = call(self)?;
-        if self.tables.length() == length {
+        if pending.lock().len() == bytes {
+            return Ok(answer);
+        }
+        if self.tables.length() == length
+            && !self.recorder.as_mut().is_some_and(Recorder::take_room)
+        {
             pending.lock().truncate(bytes);
+        } else if needs_mark {
+            self.mark()?;
         }
         Ok(answer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use harbormint_reserve::Terms;
+
+    use crate::{back_up, book::Book, folder};
+
+    #[test]
+    fn strangers_fill_only_so_much_of_the_mirror_and_the_journal_between_two_backups() {
+        let root = tempfile::tempdir().unwrap();
+        let (path, file) = (root.path().join("reserve"), root.path().join("backup"));
+        let key = folder::identity(&path).unwrap();
+        let (mut book, anchorage, ..) = folder::open(&path, key, Terms::PLAY).unwrap();
+        for round in 1..=2 {
+            for _ in 0..9 {
+                let write =
+                    |book: &mut Book| book.tables.write("REPLACE INTO opened VALUES (x'')", ());
+                anchorage.transact(&mut book, |book| book.for_free(true, write)).unwrap();
+            }
+            let records = book.recorder.as_ref().unwrap().newest();
+            assert_eq!((book.tables.length(), records), (3 * round, 1 + 3 * round));
+            back_up(&path, &file).unwrap();
+        }
     }
 }

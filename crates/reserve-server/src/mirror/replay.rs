@@ -1,9 +1,10 @@
 //! Brings the database of a backup up to date from the guardians' copies of the log.
 //!
-//! Nothing here is trusted with the last word: a restored folder that lacks a pinned line is found
-//! outdated at its start, like any other.
+//! A guardian that was off during an earlier restore may still show a branch that was abandoned. The
+//! guardians' pins tell the branches apart, and failing those, how many guardians hold each. A restored
+//! folder that lacks a pinned line all the same is found outdated at its start, like any other.
 
-use std::{error::Error, io, time::Duration};
+use std::{cmp::Reverse, error::Error, io, time::Duration};
 
 use futures::future::join_all;
 use harbormint_crypto::ed25519::SigningKey;
@@ -28,6 +29,8 @@ pub struct Heard {
     pub guardians: usize,
     /// What went wrong with each of the others.
     pub failures: Vec<String>,
+    /// How many of the backup's last lines are left out, since the guardians have confirmed others in their place.
+    pub left_out: usize,
 }
 
 type Failure = Box<dyn Error>;
@@ -40,65 +43,204 @@ struct Source<'a> {
     url: &'a str,
 }
 
-/// Adds to `database` the newest log that a guardian of `witness` can show whole.
+/// What one guardian has answered.
+struct Shown<'a> {
+    source: Source<'a>,
+    pin: Option<JournalHead>,
+    /// The end of its copy, and the journal's length there.
+    last: Option<(Head, u64)>,
+    failure: Option<Failure>,
+}
+
+/// How one state of the database stands to each guardian's answer.
+struct Branch {
+    /// Whose copy it was made from. `None` is the backup as it is.
+    from: Option<usize>,
+    /// Whether the journal passes that guardian's pin, if it has shown one.
+    passes: Vec<Option<bool>>,
+    /// Whether the log has all of that guardian's copy, if it has one.
+    covers: Vec<Option<bool>>,
+    left_out: usize,
+    records: u64,
+}
+
+/// Brings `database` to the branch that t guardians of `witness` agree with, or else to the nearest.
 pub(crate) async fn catch_up(
     database: &Connection,
     key: &SigningKey,
     witness: &Federation,
 ) -> io::Result<Heard> {
-    let roster = witness.roster();
-    let http = tls::client_for(roster.iter().map(|it| it.url.as_str()));
+    let sites = Vec::from_iter(witness.guardian_ids().map(|id| (id, witness.sites(id))));
+    let http = tls::client_for(sites.iter().flat_map(|it| &it.1).map(|it| it.url.as_str()));
     let http = http.timeout(Duration::from_millis(CALL_TIMEOUT_MS)).build();
     let http = &http.map_err(io::Error::other)?;
-    let sources = Vec::from_iter(roster.iter().map(|it| Source { http, key, url: &it.url }));
     // The pins come first. In a rehearsal the reserve still runs, and later ones would pass the mirrors.
-    let pins = witness.guardian_ids().zip(&sources).map(|(id, it)| it.pin(witness, id));
-    let pins = join_all(pins).await;
-    let answers = join_all(sources.iter().map(|it| it.fetch(Fetch::Last))).await;
+    let pins = sites.iter().map(|(id, sites)| {
+        join_all(sites.iter().map(async |site| {
+            let source = Source { http, key, url: &site.url };
+            (source, source.pin(witness, *id).await)
+        }))
+    });
+    let mut shown = join_all(join_all(pins).await.into_iter().map(Shown::ask)).await;
+    let chosen = choose(database, &mut shown, witness.t()).await;
+    let branch = chosen.map_err(|why| io::Error::other(cause(&why)))?;
+    Ok(branch.heard(&shown))
+}
 
-    let (mut shown, mut failures) = (Vec::new(), Vec::new());
-    let mut fail = |Source { url, .. }, why: Failure| {
-        let cause = std::iter::successors(Some(&*why), |it| Error::source(*it)).last();
-        failures.push(format!("{url}: {}", cause.unwrap_or(&*why)));
+/// Tries each branch in a transaction of its own, and commits the best.
+async fn choose(
+    database: &Connection,
+    shown: &mut [Shown<'_>],
+    quorum: usize,
+) -> Result<Branch, Failure> {
+    let backup = chain::last_heads(database, COMPARED_LINES_MAX)?;
+    let mut tried = vec![Branch::of(database, None, shown, &backup)?];
+    let untried = |shown: &[Shown], tried: &[Branch]| {
+        let is_new = |at: &usize| tried.iter().all(|it| it.covers[*at] == Some(false));
+        let longest =
+            |at: &usize| Reverse(shown[*at].last.map(|(head, lines)| (lines, head.number)));
+        (0..shown.len())
+            .filter(|at| shown[*at].failure.is_none())
+            .filter(is_new)
+            .min_by_key(longest)
     };
-    for ((source, answer), pin) in sources.into_iter().zip(answers).zip(pins) {
-        match answer {
-            Ok(mut records) => shown.push((records.pop(), pin, source)),
-            Err(why) => fail(source, why),
-        }
-    }
-    // They are tried from the end: the newest first, and equals in the roster's order.
-    shown.reverse();
-    shown.sort_by_key(|(last, ..)| last.as_ref().map(|it| (it.header.time_ms, it.head().number)));
-    while let Some((Some(last), _, source)) = shown.last() {
-        let Err(why) = source.replay(database, last.head()).await else { break };
-        fail(*source, why);
-        shown.pop();
-    }
-    // A guardian that has lost its disk gets its ledger back from its peers, but not its mirror.
-    for (last, pin, source) in shown {
-        match pin {
-            Some(pin) if !chain::passes(database, pin).map_err(io::Error::other)? => {
-                fail(
-                    source,
-                    format!("no mirror reaches its pin, at movement {}", pin.length).into(),
-                );
+    loop {
+        let best = |shown: &[Shown], tried: &[Branch]| {
+            (0..tried.len()).max_by_key(|at| tried[*at].rank(shown, quorum))
+        };
+        let next = untried(shown, &tried).or_else(|| tried[best(shown, &tried)?].from);
+        let Some(at) = next else { return Ok(tried.swap_remove(0)) };
+        tried.retain(|it| it.from != Some(at));
+        let transaction = database.unchecked_transaction()?;
+        let (goal, _) = shown[at].last.unwrap_or_default();
+        match shown[at].source.replay(database, goal).await {
+            Ok(0) => shown[at].last = None,
+            Ok(whole) => {
+                tried.push(Branch::of(database, Some(at), shown, &backup)?);
+                if untried(shown, &tried).is_none() && best(shown, &tried) == Some(tried.len() - 1)
+                {
+                    Log(database).drop_after(whole)?;
+                    transaction.commit()?;
+                    return Ok(tried.swap_remove(tried.len() - 1));
+                }
             }
-            None if last.is_none() => fail(source, "it has no mirror, and shows no pin".into()),
-            _ => {}
+            Err(why) => shown[at].failure = Some(why),
+        }
+        // The first commit has all rows of a reserve that was upgraded, and may have come only in part.
+        if shown[at].last.is_none() {
+            tried.iter_mut().for_each(|it| it.covers[at] = None);
         }
     }
-    Ok(Heard { guardians: roster.len() - failures.len(), failures })
+}
+
+impl<'a> Shown<'a> {
+    /// Asks where the guardian has signed its pin, or else at each of its sites in turn.
+    async fn ask(mut sites: Vec<(Source<'a>, Option<JournalHead>)>) -> Self {
+        if let Some(signed) = sites.iter().find(|(_, pin)| pin.is_some()) {
+            sites = vec![*signed];
+        }
+        let mut failed = None;
+        for (source, pin) in sites {
+            match source.fetch(Fetch::Last).await {
+                Ok(records) => {
+                    let last = records.last().map(|it| (it.head(), it.header.journal_length));
+                    return Self { source, pin, last, failure: None };
+                }
+                Err(why) => {
+                    failed = failed.or(Some(Self { source, pin, last: None, failure: Some(why) }))
+                }
+            }
+        }
+        failed.expect("a guardian of the roster has a site")
+    }
+}
+
+impl Branch {
+    fn of(
+        database: &Connection,
+        from: Option<usize>,
+        shown: &[Shown],
+        backup: &[JournalHead],
+    ) -> rusqlite::Result<Self> {
+        let (log, passes) = (Log(database), |head| chain::passes(database, head));
+        let has =
+            |(head, _): (Head, u64)| Ok(head.number < log.first()? || log.find(head)?.is_some());
+        let mut left_out = 0;
+        while left_out < backup.len() && !passes(backup[left_out])? {
+            left_out += 1;
+        }
+        Ok(Self {
+            from,
+            passes: shown
+                .iter()
+                .map(|it| it.pin.map(passes).transpose())
+                .collect::<Result<_, _>>()?,
+            covers: shown
+                .iter()
+                .map(|it| it.last.map(has).transpose())
+                .collect::<rusqlite::Result<_>>()?,
+            left_out,
+            records: log.head()?.number,
+        })
+    }
+
+    /// Who agrees by its pin, and who by its copy.
+    ///
+    /// A confirmed line is in t pins and in t copies, but not in those of the same guardians. So it
+    /// takes t of one kind. A guardian that has lost its disk has its pin back before its copy.
+    fn support(&self, shown: &[Shown]) -> [Vec<usize>; 2] {
+        let heard = || (0..shown.len()).filter(|at| shown[*at].failure.is_none());
+        let by_copy = |at: &usize| {
+            let answers = [self.passes[*at], self.covers[*at]];
+            answers.contains(&Some(true)) && !answers.contains(&Some(false))
+        };
+        [
+            heard().filter(|at| self.passes[*at] == Some(true)).collect(),
+            heard().filter(by_copy).collect(),
+        ]
+    }
+
+    /// Of the branches that lack nothing confirmed, one that keeps the backup's entries comes first.
+    fn rank(&self, shown: &[Shown], quorum: usize) -> impl Ord + use<> {
+        let [by_pin, by_copy] = self.support(shown).map(|it| it.len());
+        let (is_whole, keeps_backup) = (by_pin.max(by_copy) >= quorum, self.left_out == 0);
+        let otherwise = (keeps_backup, self.records, Reverse(self.from));
+        (is_whole, is_whole && keeps_backup, by_pin, by_copy, otherwise)
+    }
+
+    fn heard(&self, shown: &[Shown]) -> Heard {
+        let agreeing = self.support(shown).into_iter().max_by_key(Vec::len).unwrap_or_default();
+        let failure = |(at, Shown { source, pin, last, failure }): (usize, &Shown)| {
+            let why = match (failure, pin, last) {
+                (Some(why), ..) => cause(why),
+                (_, Some(pin), _) if self.passes[at] == Some(false) => {
+                    format!("no mirror reaches its pin, at movement {}", pin.length)
+                }
+                (_, None, None) => "it has no mirror, and shows no pin".into(),
+                (_, None, _) => "it is not open, so it shows no pin".into(),
+                _ => "its mirror is of another branch".into(),
+            };
+            format!("{}: {why}", source.url)
+        };
+        let others = shown.iter().enumerate().filter(|(at, _)| !agreeing.contains(at));
+        let failures = others.map(failure).collect();
+        Heard { guardians: agreeing.len(), failures, left_out: self.left_out }
+    }
+}
+
+/// The innermost error, since those of an HTTP client say little.
+fn cause(why: &Failure) -> String {
+    std::iter::successors(Some(&**why), |it| Error::source(*it))
+        .last()
+        .unwrap_or(&**why)
+        .to_string()
 }
 
 impl Source<'_> {
-    /// Brings `database` to the last whole commit up to `goal`, or changes nothing.
-    async fn replay(self, database: &Connection, goal: Head) -> Result<(), Failure> {
-        let transaction = database.unchecked_transaction()?;
+    /// Puts its records up to `goal` in the log, and applies the whole commits among them. Returns the
+    /// number of the last record of those. The caller has a transaction open.
+    async fn replay(self, database: &Connection, goal: Head) -> Result<u64, Failure> {
         let (log, mut applier) = (Log(database), Applier::new(database)?);
-        if goal.number < log.first()? || log.find(goal)?.is_some() {
-            return Ok(());
-        }
         let mut start = log.head()?;
         let next = self.fetch(Fetch::After(start.number)).await?;
         // The backup is from before there was a log, or of a folder that had gone back.
@@ -107,17 +249,14 @@ impl Source<'_> {
             applier.clear()?;
             log.drop_after(0)?;
         }
-        log.drop_after(self.download(log, start, goal).await?)?;
-        let mut applied = start.number;
-        while applied < log.head()?.number {
-            for record in log.page(applied)? {
+        let (whole, mut applied) = (self.download(log, start, goal).await?, start.number);
+        while applied < whole {
+            for record in log.page(applied)?.iter().take_while(|it| it.head().number <= whole) {
                 applier.apply(&record.open(self.key).ok_or(FORGED)?)?;
                 applied += 1;
             }
         }
-        applier.finish()?;
-        // The first commit has all rows of a reserve that was upgraded, and may have come only in part.
-        Ok(if applied == 0 { transaction.rollback() } else { transaction.commit() }?)
+        Ok(applier.finish().map(|()| whole)?)
     }
 
     /// Puts the records from `head` to `goal` in `log`, and returns the number of the last that ends a commit.
@@ -162,5 +301,8 @@ impl Source<'_> {
         Ok(is_sealed.then_some(records).ok_or(FORGED)?)
     }
 }
+
+/// How many of the backup's last lines are sought in each branch, to say how many that leaves out.
+const COMPARED_LINES_MAX: u32 = 100_000;
 
 const FORGED: &str = "it shows what this reserve has not written";

@@ -20,7 +20,7 @@ use harbormint_mirror::{
     wire::{Offer, Poll},
 };
 use harbormint_protocol::{Committee, Federation, FederationId, decode, encode};
-use harbormint_reserve::{Error, Rejection, Standing, limits::AWAITED_HOLD, wire::Signed};
+use harbormint_reserve::{Error, Rejection, limits::AWAITED_HOLD, wire::Signed};
 use rusqlite::Connection;
 use tokio::{
     sync::watch,
@@ -81,12 +81,6 @@ impl Mirror {
         (self.written.borrow().newest, self.stored.borrow().number)
     }
 
-    /// Returns once t guardians have all that was committed before this was first polled.
-    pub async fn until_stored(&self) {
-        let newest = self.written.borrow().newest;
-        _ = self.stored.subscribe().wait_for(|it| it.number >= newest).await;
-    }
-
     fn hear(&self, federation: &Federation, guardian: PublicKey, mark: Mark) {
         let mut held = self.held.lock().unwrap_or_else(PoisonError::into_inner);
         held.insert(guardian, mark);
@@ -116,22 +110,25 @@ impl Mirror {
 
 impl Desk {
     /// Whether guardians may take this folder's log in place of their own, which may be the last copy
-    /// of what an outdated folder lacks.
-    fn may_offer_log(&self) -> bool {
-        self.witnesses.standing() == Standing::Confirmed && !self.mirror.written.borrow().is_copy
+    /// of what an outdated folder lacks. The keeper's word does not do for that.
+    fn may_replace_logs(&self) -> bool {
+        self.witnesses.is_confirmed() && !self.mirror.written.borrow().is_copy
     }
 
-    /// How much of the journal a ledger may pin. It waits a moment for the mirror to reach `wanted`.
-    pub async fn pinnable_length(&self, wanted: u64) -> u64 {
+    /// How much of the journal the ledger of `mint` may pin. It waits a moment for that to reach `wanted`.
+    ///
+    /// The witness pins what its guardians have stored, and any other mint what the witness has pinned.
+    /// So a folder that the witness confirms lacks nothing that any mint relies on.
+    pub async fn pinnable_length(&self, mint: FederationId, wanted: u64) -> u64 {
         let wanted = wanted.min(self.mirror.written.borrow().journal_length);
-        let mut stored = self.mirror.stored.subscribe();
-        if self.may_offer_log() {
+        let (mut stored, is_growing) = (self.mirror.stored.subscribe(), self.may_replace_logs());
+        if self.witnesses.witness() != Some(mint) {
+            return self.witnesses.pinned_length(is_growing.then_some(wanted)).await;
+        }
+        if is_growing {
             _ = timeout(AWAITED_HOLD, stored.wait_for(|it| it.journal_length >= wanted)).await;
         }
-        match self.witnesses.standing() {
-            Standing::Alone => u64::MAX,
-            _ => stored.borrow().journal_length,
-        }
+        stored.borrow().journal_length
     }
 }
 
@@ -159,7 +156,8 @@ async fn poll(
             false => pending().await,
         }
     };
-    if timeout_at(deadline, confirmed).await.is_err() || !desk.may_offer_log() {
+    let may_answer = timeout_at(deadline, confirmed).await.is_ok() && desk.witnesses.may_answer();
+    if !may_answer || mirror.written.borrow().is_copy {
         return Err(Rejection::MintUnheard.into());
     }
     let find = move |log: Log| Ok((log.first()?, log.find(held)?));
@@ -168,6 +166,9 @@ async fn poll(
         mirror.hear(federation, guardian, Mark { number: held.number, journal_length });
         let mut written = mirror.written.subscribe();
         _ = timeout_at(deadline, written.wait_for(|it| it.newest > held.number)).await;
+    } else if !desk.may_replace_logs() {
+        // A reserve that is alone only adds to the copies that it goes on from.
+        return Err(Rejection::MintUnheard.into());
     }
     let Head { number, .. } = held;
     let records = match found.is_some() || number < first {

@@ -1,0 +1,65 @@
+//! How much of the journal an answer rests on. It is told only once guardians have pinned that much.
+//!
+//! The pin is the one meaning of *confirmed*: a start, a restore and an adoption all go by it. So a
+//! change that moves no money, such as a teller's removal, gets a line too: a *mark*.
+
+use harbormint_protocol::{Account, TransferId};
+use harbormint_reserve::{Movement, Refusal};
+use rusqlite::Result;
+
+use crate::book::Book;
+
+/// The last line that changed each balance, and the last mark.
+pub(crate) struct Bases {
+    /// Accounts share these, which can only make an answer wait for a later line than it needs.
+    slots: Vec<u64>,
+    mark: u64,
+}
+
+impl Bases {
+    pub fn new() -> Self {
+        Self { slots: vec![0; 1 << u16::BITS], mark: 0 }
+    }
+
+    /// Takes in the journal's line with this number.
+    pub fn note(&mut self, number: u64, movement: &Movement) {
+        if matches!(movement, Movement::Refusal { refusal: Refusal::NoAmount, .. }) {
+            self.mark = number;
+        }
+        let (from, to, _) = movement.flow().unwrap_or_default();
+        [from, to].into_iter().flatten().for_each(|it| self.slots[slot(it)] = number);
+    }
+
+    /// What the balance of `account` rests on, and the list of its transfers.
+    pub fn of(&self, account: Account) -> u64 {
+        self.slots[slot(account)]
+    }
+
+    /// What the rows outside the journal rest on.
+    pub fn of_marks(&self) -> u64 {
+        self.mark
+    }
+}
+
+/// Holding accounts all begin alike.
+fn slot(Account([.., low, high]): Account) -> usize {
+    u16::from_le_bytes([low, high]).into()
+}
+
+impl Book {
+    /// Adds a line that moves nothing. It has the form of a refusal, which every reader of the journal
+    /// passes over. Its id is random, so a journal that has it also has all changes before it.
+    pub fn mark(&mut self) -> Result<()> {
+        self.record_refusal(TransferId(rand::random()), Refusal::NoAmount)
+    }
+
+    /// Runs `call`, and adds a [mark](Self::mark) if that has changed any row.
+    pub fn marked<T>(&mut self, call: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let changes = self.tables.0.total_changes();
+        let answer = call(self)?;
+        if self.tables.0.total_changes() > changes {
+            self.mark()?;
+        }
+        Ok(answer)
+    }
+}

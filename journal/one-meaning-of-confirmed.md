@@ -1,0 +1,36 @@
+# One meaning of confirmed
+
+**The problem.** The reserve confirmed a movement by the guardians' pin, and any other change by their [mirror](mirror.md). A start was compared only with the pin, and a restore chose between branches by a clock.
+So a disk image could erase confirmed records, also from the mirror ([1030](bugs/bug-1030-image-erases-confirmed-records.md), [1031](bugs/bug-1031-image-erases-a-second-mints-payout.md)), and a restore could take an abandoned branch ([1032](bugs/bug-1032-restore-takes-an-abandoned-branch.md)).
+
+## The options
+
+Only the last was built, so the other verdicts are arguments.
+
+| option | verdict |
+|---|---|
+| A start needs t guardians whose copies are part of its log | It is safe. But one guardian with an abandoned record and one that is off keep the reserve waiting. An adoption and a new key would each need an exception, since guardians then rightly hold more than the folder. |
+| Terms in the records, as in Raft | A run that picks its term from its own log can outrank a later one that guardians have confirmed, since the reserve's disk can go back. It takes promises on the guardians' disks, as in Paxos, and a guardian with a new disk has lost those. |
+| The mirror's head in the ledger's pin | It changes the ledger's format, and all that reads it. |
+| **A line in the journal for every confirmed change** | Chosen. The pin is already agreed by consensus, survives guardians' disks, and has rules for adoptions, eras and new keys. No stored format and no message changes. |
+
+## The rules
+
+1. *Confirmed* means that t of the witness's guardians have pinned it. They pin only what t of them have stored, also while the reserve is alone. Other mints pin only what the witness has.
+2. A change with no line of its own gets a *mark*. That is a refusal of a random id, so programs of 0.5 read the journal as before. A new kind of line would have stopped their audits.
+3. A balance waits for the last line that changed it.
+4. Only a folder that guardians have confirmed may replace records in their copies.
+5. A restore takes the branch that t pins or t copies agree with.
+
+The model `lab/models/src/mirror.rs` has these rules, with images, restores, the keeper's word and a second mint. They hold, and each of five weakened variants fails. It restates the rules, and does not run the product's code.
+
+## What it costs
+
+COSTS
+
+## What stays
+
+- An image from 0.5 can lack changes that 0.5 confirmed without a line. It is noticed only if the journal has grown since.
+- Suppose that the ledger has ordered a pin which fewer than f+1 guardians have applied, and that they stay so while an image starts and makes an entry. The image then replaces those lines in the mirror. Nobody has been told of them, but the mint pauses until the newest folder is back or operators adopt the journal. The model leaves this out.
+- A guardian is ready before it has refilled its mirror from its peers. With a large mirror, wait until its log no longer says that it is filling.
+- What is entered with no guardian up can be lost unnoticed ([1041](bugs/bug-1041-entries-made-alone.md)).
