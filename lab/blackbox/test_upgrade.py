@@ -57,6 +57,11 @@ class Upgrade(unittest.TestCase):
         mint.confirm_copies()
         self.pay_the_originals(mint, start_five)
 
+    def test_a_mint_of_8c260d9b_pays_every_member_exactly_once(self) -> None:
+        mint = self.unpack("8c260d9b")
+        mint.confirm_copies()
+        self.pay_the_originals(mint, start_five)
+
     def pay_the_originals(self, mint: Mint, reopen: Callable[[Mint], None]) -> None:
         for name in members(mint, "wallets"):
             make_original(mint.folder / "wallets" / name)

@@ -48,7 +48,7 @@ def main() -> None:
 
 
 def live_and_die(mint: Mint, web: Path) -> None:
-    found(mint)
+    found(mint, "--note-fee=0")
     mint.start_reserve("--faucet")
     for number in GUARDIANS:
         mint.start_guardian(number)
@@ -71,7 +71,7 @@ def live_and_die(mint: Mint, web: Path) -> None:
     (mint.folder / "tokens.json").write_text(json.dumps(tokens, indent=1))
 
 
-def found(mint: Mint) -> None:
+def found(mint: Mint, *money: str) -> None:
     """Holds the ceremony. No option shortens the epochs, so the charter is edited."""
     for name in ["keys", "data", *WEB_STORES, *(f"founder-{number}" for number in GUARDIANS)]:
         (mint.folder / name).mkdir()
@@ -82,7 +82,7 @@ def found(mint: Mint) -> None:
         for i, at in enumerate(places)
     ]
     key = mint.run("reserve", "--data=data/reserve", "--print-identity")
-    terms = ["--mint=Fixture", "--note-fee=0", f"--reserve={key},http://{mint.address(RESERVE)}"]
+    terms = ["--mint=Fixture", *money, f"--reserve={key},http://{mint.address(RESERVE)}"]
     mint.start("draft", "setup", "run", f"--listen={places[0]}", *terms, *codes, within="founder-0")
     draft = mint.folder / "founder-0/charter.json"
     until("the charter is written", draft.exists)
