@@ -365,6 +365,7 @@ async fn an_excerpt_answers_only_its_own_question() {
         reserve.transfer(transfer).await.unwrap();
         heads.push(heads[heads.len() - 1].then(&Movement::Transfer(transfer)));
     }
+    common::mirror(&cast, &reserve, folder.path()).await;
     let (subject, unknown) = (Subject::Extension { hashes: 1 }, JournalHead::EMPTY.then(&0));
     for (head, finding) in [
         (heads[0], Finding::Extends(vec![heads[1].hash])),

@@ -48,6 +48,8 @@ async fn rot_stops_a_running_reserve_before_it_changes_an_answer() {
         let folder = tempfile::tempdir().unwrap();
         let (reserve, _, server) = common::start_alone(Terms::PLAY, &cast, folder.path()).await;
 
+        answers(&cast, &reserve).await;
+        common::mirror(&cast, &reserve, folder.path()).await;
         let sound = answers(&cast, &reserve).await;
         Connection::open(folder.path().join("reserve.sqlite")).unwrap().execute(rot, ()).unwrap();
         for (now, before) in answers(&cast, &reserve).await.into_iter().zip(sound) {

@@ -4,11 +4,10 @@ mod common;
 
 use std::{fs, ops::Range, path::Path};
 
-use common::{Cast, PAYEE, entry, redemption, run_waiting as run};
-use harbormint_mirror::{Log, wire::Poll};
+use common::{Cast, PAYEE, entry, mirror, pinnable, redemption, run_waiting as run};
 use harbormint_protocol::{
     Amendment, Amount, Change, Dealt, Digest, Endorsement, Era, Finding, GuardianId, JournalHead,
-    Link, Nonce, ReserveCursor, encode,
+    Link, ReserveCursor,
 };
 use harbormint_reserve::{
     Accounts, Awaited, Board, Cursor, CursorReport,
@@ -240,12 +239,6 @@ fn a_deposit_needs_t_guardians_own_reports_that_the_reserve_has_their_amendments
     });
     run(&cast, folder.path(), async |reserve, _| {
         assert_eq!(reserve.amend(ours.clone(), None).await, Ok(1));
-        // Guardians that are ahead in their amendments confirm the folder, and let no deposit in.
-        let ahead =
-            async || Cursor { amendments: rival.amendment.id(), ..cursor(&cast, &reserve).await };
-        pinning_with(&cast, &reserve, 0..5, ahead, reserve.transfer(cast.faucet(9, 0)))
-            .await
-            .unwrap();
         let sound = Cursor { amendments: ours.amendment.id(), ..cursor(&cast, &reserve).await };
         // A stranger can send a report again.
         for guardian in (0..7).map(GuardianId) {
@@ -260,6 +253,12 @@ fn a_deposit_needs_t_guardians_own_reports_that_the_reserve_has_their_amendments
                 .await
                 .unwrap();
         }
+        // Guardians that are ahead in their amendments confirm the folder, and let no deposit in.
+        let ahead =
+            async || Cursor { amendments: rival.amendment.id(), ..cursor(&cast, &reserve).await };
+        pinning_with(&cast, &reserve, 0..5, ahead, reserve.transfer(cast.faucet(9, 0)))
+            .await
+            .unwrap();
         report(&cast, &reserve, 0..4, sound).await;
         // Their chain is as long as the reserve's.
         report(&cast, &reserve, 4..7, Cursor { amendments: rival.amendment.id(), ..sound }).await;
@@ -303,24 +302,6 @@ fn a_mint_that_has_opened_gets_no_deposit_unheard_although_its_rows_are_gone() {
         cast.keeper(&url).go_alone().await.unwrap();
         assert_eq!(reserve.transfer(cast.deposit(1, 0)).await, Err(UNHEARD));
     });
-}
-
-/// How far a ledger that has pinned nothing may move its pin.
-async fn pinnable(reserve: &HttpReserve) -> u64 {
-    let excerpt = reserve.excerpt(ReserveCursor::default(), Subject::Extension { hashes: 0 });
-    excerpt.await.expect("it answers").head.length
-}
-
-/// Has five guardians say that they have stored the whole mirror.
-async fn mirror(cast: &Cast, reserve: &HttpReserve, folder: &Path) {
-    let database = rusqlite::Connection::open(folder.join("reserve.sqlite")).expect("it is there");
-    let (mint, held) = (cast.dealt.federation.id(), Log(&database).head().expect("it has a log"));
-    let polls = cast.dealt.guardians[..5].iter().map(async |keys| {
-        let poll = Signed::new(&keys.identity, Poll { mint, nonce: Nonce([0; 32]), held });
-        let body = encode(&(keys.identity.public(), poll));
-        reserve.long_poll(&format!("/mints/{mint}/mirror"), body).await.expect("it answers");
-    });
-    futures::future::join_all(polls).await;
 }
 
 /// The witness would otherwise confirm an image that lacks what the other mint has settled.

@@ -93,6 +93,22 @@ fn an_image_that_lacks_a_change_which_moved_no_money_is_outdated_and_erases_noth
 }
 
 #[test]
+fn the_keeper_can_read_a_restored_folders_books_before_confirming_it() {
+    with_charter(4, euros, async |local, _| {
+        let office = Office::open(local);
+        office.statement(&credit("4.00", "B", "who?"));
+        office.shell.succeed(&on_folder(local, BACK_UP));
+        let books = || ["unmatched", "statement", "teller list"].map(|it| office.keeper(it));
+        let before = books();
+        lose_the_disk(local);
+        office.shell.succeed(&on_folder(local, RESTORE));
+        local.start(Node::Reserve).and_then(|()| local.wait_until_ready(Node::Reserve)).unwrap();
+        assert_eq!(books(), before);
+        assert!(office.refused("import 053.xml").contains("waits for its keeper"));
+    });
+}
+
+#[test]
 fn a_cash_out_address_that_a_member_has_been_given_outlasts_an_image_and_a_restore() {
     with_charter(4, euros, async |local, member| {
         let (office, mut address) = (Office::open(local), None);

@@ -47,6 +47,10 @@ async fn bank(
         None => None,
     };
     let work = move |book: &mut Book| {
+        // The keeper reads a restored folder's books before vouching for it, and no guardian pins a copy.
+        if only_reads(&call.order) && book.tables.is_copy()? {
+            return Ok((book.bank(Call { is_replay: true, ..call }, lineage)?, 0));
+        }
         Ok((book.marked(|book| book.bank(call, lineage))?, book.tables.length()))
     };
     let (outcome, length) = desk.work(work, ()).await?;
@@ -55,6 +59,11 @@ async fn bank(
         hold.until_pinned(length).await?;
     }
     Ok(Json(desk.sign(Answer { nonce, outcome })))
+}
+
+fn only_reads(order: &Order) -> bool {
+    use Order::{Lines, ListTellers, Review, StandingBefore};
+    matches!(order, Review { .. } | StandingBefore { .. } | Lines { .. } | ListTellers)
 }
 
 async fn enrol(

@@ -5,14 +5,18 @@
 use std::path::Path;
 
 use harbormint_crypto::ed25519::SigningKey;
+use harbormint_mirror::{Log, wire::Poll};
 use harbormint_ordering::{Cut, FinalBlock, Tip};
 use harbormint_protocol::{
     Acceptance, Account, Amount, Bulletin, Dealt, Digest, Era, Fact, GuardianId, Header,
-    LedgerHead, Nonce, OpenBulletin, Payout, Position, Receipt, RequestId, hash,
+    LedgerHead, Nonce, OpenBulletin, Payout, Position, Receipt, RequestId, ReserveCursor, encode,
+    hash,
 };
 use harbormint_reserve::{
-    Adjustment, Direction, HttpReserve, Keeper, RecordedTip, SignedTransfer, Terms, Transfer,
+    Adjustment, Direction, HttpReserve, Keeper, RecordedTip, Reserve, SignedTransfer, Subject,
+    Terms, Transfer,
     limits::{DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX},
+    wire::Signed,
 };
 use harbormint_reserve_server::{save_identity, serve_on};
 use rand::SeedableRng;
@@ -110,6 +114,30 @@ pub fn redemption(position: u64, amount: u64) -> Acceptance {
 pub fn entry(direction: Direction, account: Account, amount: u64) -> Adjustment {
     let reference = Nonce(hash("reference", &(account, amount)).0);
     Adjustment { account, direction, amount: Amount(amount), reference }
+}
+
+/// How far a ledger that has pinned nothing may move its pin.
+pub async fn pinnable(reserve: &HttpReserve) -> u64 {
+    let excerpt = reserve.excerpt(ReserveCursor::default(), Subject::Extension { hashes: 0 });
+    excerpt.await.expect("it answers").head.length
+}
+
+/// Has five guardians say that they have stored the whole mirror.
+pub async fn mirror(cast: &Cast, reserve: &HttpReserve, folder: &Path) {
+    let database = rusqlite::Connection::open(folder.join("reserve.sqlite")).expect("it is there");
+    let (mint, held) = (cast.dealt.federation.id(), Log(&database).head().expect("it has a log"));
+    let polls = cast.dealt.guardians[..5].iter().map(async |keys| {
+        let poll = Signed::new(&keys.identity, Poll { mint, nonce: Nonce([0; 32]), held });
+        let body = encode(&(keys.identity.public(), poll));
+        reserve.long_poll(&format!("/mints/{mint}/mirror"), body).await.expect("it answers");
+    });
+    // The reserve counts a poll at once, and then holds it.
+    let length = Log(&database).find(held).expect("it has a log");
+    let counted = async { while Some(pinnable(reserve).await) < length {} };
+    tokio::select! {
+        _ = futures::future::join_all(polls) => {}
+        () = counted => {}
+    }
 }
 
 pub async fn listen() -> (TcpListener, String) {
