@@ -1,12 +1,25 @@
-# Bug 906: no block is ordered after every log was repaired
+# Bug 906: no block is ordered after a log was repaired
 
-**Open, and its cause is not known.** The probe's `flips_at_all_seven` found it on `644b9cc1`, with seed 508413, at a load average of about 400. The scene was kept on `d84de7a4` and `4211c6ef`, with other seeds. No answer was wrong.
+The probe's `flips_at_all_seven` found it on `644b9cc1`, with seed 508413. Two separate tests of `8c260d9b` then found the cause. No answer was wrong.
 
-All seven guardians were killed under load, and a bit was flipped at the same relative place in each ordering log.
-They set the files aside, and within a second had fetched the blocks from each other. Six reached block 476, and the seventh block 475.
+Guardians were killed under load, and a bit was flipped in their ordering logs. They set the files aside and fetched the final blocks, and then nothing more became final, also after a restart.
+With seven damaged logs that came in about one round of nine. One damaged log was enough if two other guardians stayed off.
 
-That seventh led term 20. All ended the term after 1.7 s, since it left batches waiting, and no further term began. All stayed in `starting` for 40 s.
-They were then killed, one was given its sound file, and all started again. They did not go live in a further 90 s.
+## The cause
 
-Minutes later we started the same folders without their run files, beside a restarted reserve and with no members. All seven were live within two seconds, at one position.
-We do not know which of those differences mattered.
+A guardian is killed after it has certified a block that is not yet final. Its log is then set aside, with that block's batches. Its journal of votes is sound, so the engine never asks about the block again.
+
+New blocks build on that one. `Replica::judge` needs the batches of every ancestor above the head, but fetching asked only for the awaited block's own batches and its parent's header. So the guardian waited for batches that nobody asked for, and never voted to finalize.
+
+The simulator missed it because it damages only segments. Ordering's own tests damaged logs, but always with a quorum of whole logs beside them, which finalized the block and so had it fetched.
+
+## The fix
+
+`Replica::unjudged` lists the blocks that a verdict waits for. `judge` walks that list, and fetching treats each block on it as awaited, so the two cannot drift apart.
+That also pins the ancestors and their batches against a cheat who crowds them out, which a first patch that only asked for them did not.
+
+It costs one walk over the blocks that are not yet judged for each awaited block, which is usually one or two. No message or format changes.
+
+## The test
+
+`a_needed_guardian_fetches_the_blocks_that_it_certified_before_its_log_rotted` holds back the votes to finalize, kills all, damages one log, and starts exactly a quorum. Without the fix nothing is ordered in 30 simulated seconds.

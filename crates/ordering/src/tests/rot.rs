@@ -2,7 +2,7 @@
 
 use super::{
     machine::Disk,
-    network::VOTES,
+    network::{Packet, VOTES},
     rollbacks::role_after_probe,
     world::{World, simulate},
 };
@@ -40,6 +40,28 @@ fn three_rotten_logs_cost_no_vote_though_the_power_fails_before_they_are_refille
         world.start(0);
         assert_eq!(role_after_probe(world, 0).await, Role::Recovering);
     });
+}
+
+/// Its journal has those blocks as certified, so the engine never asks about them again.
+#[test]
+fn a_needed_guardian_fetches_the_blocks_that_it_certified_before_its_log_rotted() {
+    for (guardians, open_ms) in [(4, 200), (4, 350), (7, 200), (7, 500)] {
+        simulate(0, guardians, async |world| {
+            world.warm_up().await;
+            let is_vote_to_finalize = |it: &Packet| it.channel == VOTES && it.bytes[0] == 2;
+            world.network.links().tamper = Box::new(move |it| !is_vote_to_finalize(it));
+            world.wait(open_ms).await;
+            (0..guardians).for_each(|node| kill(world, node));
+            world.network.links().tamper = Box::new(|_| true);
+            let disk = &world.nodes[0].disk;
+            disk.flip(LOG, &disk.files(LOG)[0].0, 30);
+            world.nodes[0].memory.lock().seen_height = 0;
+            let height = world.height();
+            (0..guardians - guardians / 3).for_each(|node| world.start(node));
+            world.wait_until(30, "ordering goes on", |world| world.height() > height + 40).await;
+            world.settle(5, &[]).await;
+        });
+    }
 }
 
 #[test]
