@@ -7,6 +7,7 @@ mod chain;
 mod credits;
 mod divergence;
 mod entry;
+mod fees;
 mod guardians;
 mod hearing;
 mod journal;
@@ -39,6 +40,7 @@ use crate::{
     reader::{Reader, insist},
 };
 pub use divergence::{Divergence, Objection};
+pub use fees::Fees;
 pub use guardians::{eras, has_left_generation, inventories, inventory};
 pub use hearing::hear_enough;
 pub use precision::Precision;
@@ -57,6 +59,8 @@ pub struct Findings {
     /// The books as they are now. An honest guardian's show at least this shortfall, and an honest
     /// guardian's at most this.
     pub current: Reckoning,
+    /// What is left of the fees.
+    pub fees: Fees,
     /// Whether an overdraft has closed a keyset, by the checkpoint or by more than f reports. The
     /// books then understate what members hold, by an amount that nobody knows.
     pub is_overdrawn: bool,
@@ -279,6 +283,7 @@ impl Findings {
             |answer: &Answer| (answer.guardian, Reckoning::new(answer.totals, journal, lost));
         let reports: Vec<_> = answers.iter().map(reckon).collect();
         let is_unmatched = reports.iter().filter(|(_, it)| !it.is_matched).count() > federation.f();
+        let fees = Fees::believed(reports.iter().map(|(_, it)| it.into()), federation.f());
         let (reporter, current) = believed(reports, federation.f());
         let alarms = answers.iter().filter(|answer| answer.totals.closed_keysets > 0).count();
         let is_overdrawn = federation.committee().includes_honest(alarms)
@@ -288,6 +293,7 @@ impl Findings {
             reports: answers.len(),
             reporter,
             current,
+            fees,
             is_overdrawn,
             is_halted: answers.iter().filter(|answer| answer.is_halted).count() > federation.f(),
             is_unmatched,

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, path::PathBuf, process::ExitCode, time::Dur
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use harbormint_audit::{Findings, Precision, Reckoning, audit};
+use harbormint_audit::{Fees, Findings, Precision, Reckoning, audit};
 use harbormint_client::amendments::follow_invite;
 use harbormint_protocol::{Federation, Invite};
 use harbormint_reserve::HttpReserve;
@@ -133,7 +133,8 @@ fn figures(federation: &Federation, findings: &Findings) -> String {
     let history = [
         ("Turned into cash", it.totals.deposited),
         ("Paid out again", it.totals.redeemed),
-        ("Fees that the mint has kept, and not paid out", it.totals.fees),
+        ("Fees that the mint has kept, and not paid out", findings.fees.free),
+        ("Fees that have covered a loss", findings.fees.spent),
     ];
     format!(
         "<h2>What is owed, and what is there</h2><table>{}</table><h2>Since the mint began</h2>\
@@ -167,7 +168,8 @@ fn as_json(federation: &Federation, findings: &Findings) -> String {
             ("paid_since", it.paid_since),
             ("owed", it.owed()),
             ("held", it.held),
-            ("fees", it.totals.fees),
+            ("fees", Fees::from(it).free),
+            ("fees_spent", Fees::from(it).spent),
             ("never_deposited", it.never_deposited),
             ("never_redeemed", it.never_redeemed),
             ("vanished", it.vanished),
@@ -302,7 +304,8 @@ fn tabulate(federation: &Federation, it: &Reckoning) {
         ("  held at the reserve", it.held),
     ];
     let unusual = [
-        ("  fees taken, and owed to nobody", it.totals.fees),
+        ("  fees taken, and owed to nobody", Fees::from(it).free),
+        ("! fees that have covered a loss", Fees::from(it).spent),
         ("! credited, but never deposited", it.never_deposited),
         ("! paid out, but never redeemed", it.never_redeemed),
         ("! gone from the account, with no movement", it.vanished),

@@ -7,7 +7,8 @@ use futures::{FutureExt as _, StreamExt, future::ready, stream::FuturesUnordered
 use harbormint_client::amendments::{CARRIED_HEADER, follow_guardians};
 use harbormint_ledger::Amendments;
 use harbormint_protocol::{
-    Amendment, Ballot, Digest, Guardian, GuardianId, decode, encode, limits::AMENDMENT_BYTES_MAX,
+    Amendment, Ballot, Digest, Federation, Guardian, GuardianId, decode, encode,
+    limits::AMENDMENT_BYTES_MAX,
 };
 use harbormint_transport::{
     http::{proxy::Proxy, tls},
@@ -42,15 +43,15 @@ pub struct Seen {
 }
 
 pub struct Guardians<'a> {
-    operator: &'a Operator,
+    federation: &'a Federation,
     http: Client,
 }
 
 impl<'a> Guardians<'a> {
-    pub fn of(operator: &'a Operator) -> Result<Self> {
-        let roster = operator.federation.all_sites();
+    pub fn of(federation: &'a Federation) -> Result<Self> {
+        let roster = federation.all_sites();
         let http = tls::client_for(roster.iter().map(|it| it.url.as_str())).timeout(PATIENCE);
-        Ok(Self { operator, http: http.build()? })
+        Ok(Self { federation, http: http.build()? })
     }
 
     pub async fn read(&self) -> Result<Seen> {
@@ -58,8 +59,8 @@ impl<'a> Guardians<'a> {
     }
 
     /// Replaces this operator's ballot, and waits until that has had its effect.
-    pub async fn cast(&self, choice: Option<Amendment>) -> Result<Seen> {
-        let Operator { federation, guardian, keys, .. } = self.operator;
+    pub async fn cast(&self, operator: &Operator, choice: Option<Amendment>) -> Result<Seen> {
+        let Operator { federation, guardian, keys, .. } = operator;
         let all = self.pages().await?.into_iter().flat_map(|it| [it.ordered, it.handed_in]);
         let last = self.newest(all.flatten()).remove(guardian);
         // The guardians may have lost a ballot that a cheat has kept, so the clock counts too.
@@ -96,7 +97,7 @@ impl<'a> Guardians<'a> {
 
     /// The chain is read after the pages, so it has whatever they no longer show as carried.
     async fn sum_up(&self, pages: Vec<Page>) -> Seen {
-        let federation = &self.operator.federation;
+        let federation = self.federation;
         follow_guardians(federation, &Proxy::default(), PATIENCE).await;
         let chain = (*federation.amendments()).clone();
         let is_believed = |id: &Digest| {
@@ -112,7 +113,7 @@ impl<'a> Guardians<'a> {
     fn newest(&self, ballots: impl Iterator<Item = Ballot>) -> BTreeMap<GuardianId, Ballot> {
         let mut all = Amendments::default();
         for ballot in ballots {
-            if all.is_news(&ballot) && ballot.verify(&self.operator.federation) {
+            if all.is_news(&ballot) && ballot.verify(self.federation) {
                 all.ballots.insert(ballot.guardian, ballot);
             }
         }
@@ -129,7 +130,7 @@ impl<'a> Guardians<'a> {
 
     /// The answers of t guardians, or of as many as answer if one of them must be honest.
     async fn ask_all(&self, method: Method, body: Vec<u8>) -> Result<Vec<Answer>> {
-        let federation = &self.operator.federation;
+        let federation = self.federation;
         let ask = async |url: String| {
             let url = format!("{}/ballots", url.trim_end_matches('/'));
             let call = self.http.request(method.clone(), url).body(body.clone());
@@ -152,4 +153,14 @@ impl<'a> Guardians<'a> {
         );
         Ok(answers)
     }
+}
+
+/// The amendment that this operator approves, if it can still come into force.
+pub fn approved_by<'a>(
+    operator: GuardianId,
+    federation: &Federation,
+    seen: &'a Amendments,
+) -> Option<&'a Amendment> {
+    let amendment = seen.ballots.get(&operator)?.amendment.as_ref();
+    amendment.filter(|it| it.previous == seen.chain.head(federation.id()))
 }

@@ -1,6 +1,7 @@
 //! `harbormint amend`: what t operators change together in a running mint.
 
 mod ballots;
+pub mod fees;
 mod proposal;
 mod wording;
 
@@ -46,7 +47,8 @@ impl Command {
     pub fn run(self) -> Result<()> {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let operator = Operator::new(&self.files, None).await?;
-            let (federation, guardians) = (&operator.federation, Guardians::of(&operator)?);
+            let (federation, guardians) =
+                (&operator.federation, Guardians::of(&operator.federation)?);
             let Seen { ledger: seen, carried } = guardians.read().await?;
             let choice = match self.step.unwrap_or(Step::List) {
                 Step::List => {
@@ -82,9 +84,11 @@ impl Command {
                     Some(amendment.clone())
                 }
             };
-            let earlier = seen.ballots.get(&operator.guardian).and_then(|it| it.amendment.clone());
-            let earlier = earlier.filter(|it| it.previous == seen.chain.head(federation.id()));
-            let seen = guardians.cast(choice.clone()).await?.ledger;
+            if let Some(amendment) = &choice {
+                fees::check_approval(federation, amendment).await?;
+            }
+            let earlier = ballots::approved_by(operator.guardian, federation, &seen).cloned();
+            let seen = guardians.cast(&operator, choice.clone()).await?.ledger;
             let lines = wording::outcome(federation, &seen, choice.as_ref(), earlier.as_ref());
             end_deposits(federation, &seen.chain).await?;
             lines.iter().try_for_each(|it| say(it))

@@ -8,7 +8,7 @@ use harbormint_protocol::{Address, Motion};
 use harbormint_reserve::Minutes;
 
 use super::board::Signatory;
-use crate::{audit::in_unit, operator::say};
+use crate::{amend::fees, audit::in_unit, operator::say};
 
 /// How long a guardian may take to answer.
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -48,6 +48,7 @@ pub async fn adopt(operator: &Signatory) -> Result<()> {
         ),
         Err(why) => bail!(why),
     };
+    fees::check_adoption(federation, operator.guardian, &findings).await?;
     let (length, hash) = (adoption.head.length, adoption.head.hash);
     say(&format!("You approve the reserve's journal up to movement {length}, with hash {hash}."))?;
     let motion = Motion::Adopt(adoption);

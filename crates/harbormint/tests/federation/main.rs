@@ -52,6 +52,7 @@ mod setup;
 mod shell;
 mod shortfall;
 mod silent;
+mod spent_fees;
 mod staged;
 mod strangers;
 mod theft;
