@@ -13,7 +13,9 @@ from upgrade.town import Town, sell
 from upgrade.wallets import FIXTURES, make_original
 
 
-class Upgrade(unittest.TestCase):
+class InTown(unittest.TestCase):
+    """Runs the town of `8c260d9b` with today's program."""
+
     def setUp(self) -> None:
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         with tarfile.open(FIXTURES / "8c260d9b-town.tar.xz") as archive:
@@ -28,6 +30,8 @@ class Upgrade(unittest.TestCase):
         self.town.open()
         self.mint.run("wallet", "--folder=shop/wallet", "join", self.town.invite)
 
+
+class Upgrade(InTown):
     def test_the_reserve_of_8c260d9b_carries_on(self) -> None:
         self.assert_the_books_are_whole()
 

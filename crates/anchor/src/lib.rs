@@ -10,6 +10,7 @@
 //!
 //! A [`Watermark`] tells when a database has gone back in time within its folder.
 
+pub mod backup;
 mod watermark;
 
 use std::{

@@ -1,18 +1,19 @@
 //! A backup is one file: a snapshot of the database, with the reserve's key in one more table.
 
 use std::{
-    fs::{self, File},
-    io::{self, ErrorKind},
+    fs::{self, File, Permissions},
+    io,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     time::Duration,
 };
 
-use harbormint_anchor::Watermark;
+use harbormint_anchor::{Watermark, backup::Draft};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_mirror::Log;
 use harbormint_protocol::Federation;
 use harbormint_reserve::Terms;
-use rusqlite::{Connection, backup::Backup};
+use rusqlite::{Connection, Row, backup::Backup};
 use tempfile::{NamedTempFile, TempPath};
 use zeroize::Zeroizing;
 
@@ -25,29 +26,26 @@ use crate::{
 /// A file in the folder, which each backup writes anew with [`last_record`].
 const STAMP: &str = "last-backup";
 
-/// Begins the name of a snapshot that is not finished. A restore removes what a killed one has left.
+/// Begins the name of a restored database that is not finished. A restore removes what a killed one has left.
 const DRAFT_PREFIX: &str = ".reserve-draft-";
 
 /// Writes a backup of the reserve in `folder`, which may be running, and returns its journal's length.
 ///
-/// `file` appears whole and checked, with owner-only rights. It replaces only a backup of this reserve.
+/// `file` appears whole and checked, with owner-only rights. It replaces only a backup of this
+/// reserve whose journal this one extends.
 pub fn back_up(folder: &Path, file: &Path) -> io::Result<u64> {
-    let key = read_key(folder)?;
-    if fs::exists(file)? && !key_in(file).is_ok_and(|it| it.public() == key.public()) {
-        return Err(io::Error::other("that file exists, and is no backup of this reserve"));
-    }
-    let file = std::path::absolute(file)?;
-    let parent = file.parent().ok_or(ErrorKind::InvalidInput)?;
+    let (key, draft) = (read_key(folder)?, Draft::begin(file)?);
     let (answered, database) = (Watermark::open(folder)?.commits(), folder.join(DATABASE));
     // A reserve that has only printed its identity has no database yet.
     let source =
         if fs::exists(&database)? { read_only(&database) } else { Connection::open_in_memory() };
-    let (draft, copy) = snapshot(&source.map_err(io::Error::other)?, parent)?;
+    let copy = snapshot(&source.map_err(io::Error::other)?, draft.path())?;
     copy.execute_batch("CREATE TABLE backup_key (seed BLOB NOT NULL) STRICT")
         .and_then(|()| copy.execute("INSERT INTO backup_key VALUES (?)", [key.seed()]))
         .map_err(io::Error::other)?;
-    // A damaged database must not replace the last sound backup.
-    if commits_in(&draft)? < answered {
+    // It gets the checks of a restore, or a damaged one could replace the last that is sound.
+    key_in(draft.path())?;
+    if commits_in(draft.path())? < answered {
         return Err(io::Error::other(
             "the reserve's database lacks commits that it has answered from",
         ));
@@ -55,10 +53,20 @@ pub fn back_up(folder: &Path, file: &Path) -> io::Result<u64> {
     let length = journal_length(&copy)?;
     let has_log = copy.table_exists(None, "mirror").map_err(io::Error::other)?;
     let head = has_log.then(|| Log(&copy).head()).transpose().map_err(io::Error::other)?;
-    drop(copy);
-    draft.persist(&file)?;
-    File::open(parent)?.sync_all()?;
+    draft.finish(move |old, _| {
+        if !key_in(old).is_ok_and(|it| it.public() == key.public()) {
+            return Err(io::Error::other("that file exists, and is no backup of this reserve"));
+        }
+        let is_earlier = read_only(old).and_then(|old| extends(&copy, &old));
+        is_earlier.map_err(io::Error::other)?.then_some(()).ok_or_else(|| {
+            io::Error::other(
+                "that backup has entries that this folder lacks. Keep it, and name another file",
+            )
+        })
+    })?;
     let stamp = NamedTempFile::new_in(folder)?;
+    // The reserve must be able to read it, whoever has made the backup.
+    stamp.as_file().set_permissions(Permissions::from_mode(0o644))?;
     fs::write(&stamp, head.unwrap_or_default().number.to_string())?;
     stamp.persist(folder.join(STAMP))?;
     Ok(length)
@@ -86,14 +94,18 @@ impl Restoration {
         }
         save_identity(folder, &key)?;
         // If this is interrupted, the watermark keeps the reserve from starting with an empty journal.
-        Watermark::open(folder)?.raise(commits.max(1))?;
+        // The folder may have that of a database that is lost, which the restored one must reach.
+        let mut watermark = Watermark::open(folder)?;
+        let commits = commits.max(watermark.commits()).max(1);
+        watermark.raise(commits)?;
         for entry in fs::read_dir(folder)? {
             let entry = entry?;
             if entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX) {
                 fs::remove_file(entry.path())?;
             }
         }
-        let (draft, copy) = snapshot(&read_only(file).map_err(io::Error::other)?, folder)?;
+        let draft = NamedTempFile::with_prefix_in(DRAFT_PREFIX, folder)?.into_temp_path();
+        let copy = snapshot(&read_only(file).map_err(io::Error::other)?, &draft)?;
         copy.execute_batch("PRAGMA secure_delete = ON; DROP TABLE backup_key")
             .map_err(io::Error::other)?;
         let book = Book::open(copy, key, Terms::default(), 0)?;
@@ -122,7 +134,7 @@ impl Restoration {
         let Self { book, draft, folder, commits } = self;
         let database = &book.tables.0;
         database
-            .execute("UPDATE reserve SET commits = max(commits, ?, 1)", [commits])
+            .execute("UPDATE reserve SET commits = max(commits, ?)", [commits])
             .and_then(|_| crate::copies::forget_anchor(database))
             .map_err(io::Error::other)?;
         let length = journal_length(database)?;
@@ -149,16 +161,27 @@ pub(crate) fn age(folder: &Path) -> Option<Duration> {
 }
 
 /// Copies a database in one read transaction, which does not hold up its writer.
-fn snapshot(source: &Connection, folder: &Path) -> io::Result<(TempPath, Connection)> {
-    let draft = NamedTempFile::with_prefix_in(DRAFT_PREFIX, folder)?.into_temp_path();
+fn snapshot(source: &Connection, draft: &Path) -> io::Result<Connection> {
     let copy = || {
-        let mut copy = Connection::open(&draft)?;
+        let mut copy = Connection::open(draft)?;
         Backup::new(source, &mut copy)?.run_to_completion(i32::MAX, Duration::ZERO, None)?;
         // Without a log beside it, it can be read from a medium that cannot be written.
         copy.pragma_update(None, "journal_mode", "DELETE").map(|()| copy)
     };
-    let copy = copy().map_err(io::Error::other)?;
-    Ok((draft, copy))
+    copy().map_err(io::Error::other)
+}
+
+/// Whether the journal of `new` begins with all of that of `old`.
+fn extends(new: &Connection, old: &Connection) -> rusqlite::Result<bool> {
+    if !old.table_exists(None, "journal")? {
+        return Ok(true);
+    }
+    let query = "SELECT id FROM journal ORDER BY number";
+    let (mut old, mut new) = (old.prepare(query)?, new.prepare(query)?);
+    let id = |row: &Row| row.get::<_, [u8; 32]>(0);
+    let mut later = new.query_map((), id)?;
+    let mut earlier = old.query_map((), id)?;
+    earlier.try_fold(true, |is_same, id| Ok(is_same && Some(id?) == later.next().transpose()?))
 }
 
 fn key_in(file: &Path) -> io::Result<SigningKey> {
@@ -174,7 +197,9 @@ fn key_in(file: &Path) -> io::Result<SigningKey> {
     let named =
         read_only(file).and_then(|it| crate::tables::identity(&it)).map_err(io::Error::other)?;
     if named.is_some_and(|it| it != key.public()) {
-        return Err(io::Error::other("the key in the backup is damaged"));
+        return Err(io::Error::other(
+            "the reserve's key is damaged: it is not the one that made the database",
+        ));
     }
     Ok(key)
 }

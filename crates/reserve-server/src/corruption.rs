@@ -29,6 +29,9 @@ pub(crate) fn find(connection: &Connection) -> Result<Option<&'static str>> {
     if connection.table_exists(None, "mirror")? && !Log(connection).is_sound()? {
         return Ok(Some("a record of the mirror is not the one that was written"));
     }
+    if crate::row_sums::has_rotted(connection)? {
+        return Ok(Some("a table does not match its checksum"));
+    }
     let mut refusals = connection.prepare("SELECT refusal, id, checksum FROM refusals")?;
     for refusal in refusals.query_map((), sound::<Refusal>)? {
         if refusal?.is_none() {

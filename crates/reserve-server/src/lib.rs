@@ -23,6 +23,7 @@ mod mirror;
 mod price;
 mod recorded_tips;
 mod refusals;
+mod row_sums;
 mod schema;
 mod server;
 mod tables;

@@ -20,7 +20,7 @@ use rusqlite::{
 
 use crate::{
     fingerprints::{Fingerprints, Kind, rot},
-    schema,
+    row_sums, schema,
 };
 
 /// The database, and what it must hold.
@@ -67,6 +67,7 @@ impl Tables {
         connection.set_prepared_statement_cache_capacity(256);
         let mut tables = Self(connection, Fingerprints::default());
         schema::migrate(&tables, identity)?;
+        row_sums::watch(&tables.0)?;
         tables.1 = Fingerprints::of(&tables.0)?;
         tables.sync()?;
         Ok(tables)
@@ -130,7 +131,10 @@ impl Tables {
         self.1.note(Kind::Balance, account.0, Some(amount.0).filter(|it| *it > 0));
         match amount {
             Amount::ZERO => self.write("DELETE FROM balances WHERE account = ?", [account.0]),
-            _ => self.write("REPLACE INTO balances VALUES (?, ?)", (account.0, amount.0)),
+            _ => self.write(
+                "INSERT INTO balances VALUES (?1, ?2) ON CONFLICT DO UPDATE SET amount = ?2",
+                (account.0, amount.0),
+            ),
         }
     }
 

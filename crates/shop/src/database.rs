@@ -25,7 +25,7 @@ use tracing::warn;
 use crate::limits::{BUSY_PAUSE, ROWS_PER_SECOND_MAX};
 
 const VERSION: u32 = 1;
-const FILE: &str = "shop.sqlite";
+pub const FILE: &str = "shop.sqlite";
 const LOG: &str = "shop.sqlite-wal";
 
 /// One process's way to the books. The owner's commands have theirs while the shop runs.
@@ -53,6 +53,12 @@ impl Database {
     pub fn transact<T>(&mut self, work: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
         let _turn = take_turn(&self.folder)?;
         self.commit(work)
+    }
+
+    /// Unlike SQLite's backup, this does not start again whenever the shop writes.
+    pub fn copy_to(&self, file: &Path) -> Result<()> {
+        let name = file.to_str().context("its path is not UTF-8")?;
+        Ok(self.connection.execute("VACUUM INTO ?", [name]).map(drop)?)
     }
 
     fn commit<T>(&mut self, work: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
@@ -100,25 +106,6 @@ impl Database {
         })?;
         Ok(anchor.remove_others(&folder)?)
     }
-}
-
-/// Writes the books of the shop in `folder` to `file`, for its owner's eyes only. The shop may be running.
-pub fn back_up(folder: &Path, file: &Path) -> Result<()> {
-    ensure!(folder.join(FILE).exists(), "there is no shop in {}: give --data", folder.display());
-    let database = Database::open(folder)?;
-    let write = || {
-        let file = std::path::absolute(file)?;
-        let place = file.parent().context("it is no file")?.canonicalize()?;
-        ensure!(place != folder.canonicalize()?, "a backup belongs outside the shop's folder");
-        let draft = NamedTempFile::new_in(&place)?;
-        // Unlike SQLite's backup, this does not start again whenever the shop writes.
-        let name = draft.path().to_str().context("its path is not UTF-8")?;
-        database.connection.execute("VACUUM INTO ?", [name])?;
-        Connection::open(name)?.execute("UPDATE shop SET anchor = NULL", ())?;
-        draft.persist(file)?.sync_all()?;
-        Ok(File::open(place)?.sync_all()?)
-    };
-    write().with_context(|| format!("cannot write {}", file.display()))
 }
 
 /// Lets new rows begin above any that later books had, so that a program's `after` misses none.
@@ -182,7 +169,7 @@ fn connect(folder: &Path, answered: u64) -> Result<Connection> {
     Ok(connection)
 }
 
-/// The commits of books that are not new, and their anchor unless they are from [`back_up`].
+/// The commits of books that are not new, and their anchor unless they are from [`crate::back_up`].
 fn standing(books: &Connection) -> Result<Option<(u64, Option<DirectoryId>)>> {
     let version: u32 = books.pragma_query_value(None, "user_version", |row| row.get(0))?;
     ensure!(version <= VERSION, "it is from a newer version of this program");

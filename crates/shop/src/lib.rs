@@ -14,6 +14,7 @@
 //! payment under the tag of the order's request.
 
 mod api_keys;
+mod backup;
 mod books;
 mod cashier;
 mod codes;
@@ -38,7 +39,7 @@ mod treasurer;
 mod webhooks;
 
 pub use api_keys::{ApiKeys, Role};
+pub use backup::back_up;
 pub use config::{Config, wallet_url};
-pub use database::back_up;
 pub use server::serve;
 pub use webhooks::webhook_secret;

@@ -18,7 +18,7 @@ use rusqlite::{
 use crate::schema;
 
 /// These describe one folder, or are the log itself. Guardians store their rows again within seconds.
-const LOCAL_TABLES: [&str; 4] = ["folder", "restarted_here", "guardian_rows", "mirror"];
+const LOCAL_TABLES: [&str; 5] = ["folder", "restarted_here", "guardian_rows", "mirror", "row_sums"];
 
 /// The encoded changes that no record has yet.
 #[derive(Clone, Default)]

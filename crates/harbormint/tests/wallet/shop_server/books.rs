@@ -81,8 +81,9 @@ fn a_backup_is_private_and_revives_no_key_number_or_payment() {
     let (local, alice, _) = euros(folder.path());
     let (mut shop, backup) = (LocalShop::new(&local).unwrap(), folder.path().join("backup"));
     shop.restart().unwrap();
+    shop.command(&format!("backup {}", backup.display())).unwrap();
+    fs::set_permissions(&backup, fs::Permissions::from_mode(0o644)).unwrap();
     sell(&shop.api, &alice, "A", 1000);
-    fs::write(&backup, "last night's").unwrap();
     shop.command(&format!("backup {}", backup.display())).unwrap();
     assert_eq!(fs::metadata(&backup).unwrap().permissions().mode() & 0o777, 0o600);
     let books = shop.folder.join("shop.sqlite");
