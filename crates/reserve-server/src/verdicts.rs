@@ -125,6 +125,9 @@ impl Book {
             }
             None => self.make(&Movement::Adjustment(adjustment))?,
         }
+        if refusal.is_none() {
+            self.count_cash(&adjustment)?;
+        }
         Ok(self.recorded(id)?.ok_or(Rejection::Undecided))
     }
 

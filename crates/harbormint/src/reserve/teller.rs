@@ -16,6 +16,8 @@ const NAME_BYTES_MAX: usize = 64;
 #[derive(Subcommand)]
 pub enum Command {
     /// Print a new key for the reserve's page /teller. It is shown only once.
+    ///
+    /// A teller whose key a restore has voided keeps their drawer. So does one who has entered nothing yet, if the limit is the same.
     Add {
         /// Who will use it. Statements show this.
         name: String,

@@ -3,57 +3,59 @@
 //! It credits an enrolled member, up to a limit, and debits only what a member has put on the counter.
 //! Each entry is an adjustment under a reference that names the teller and a receipt, so it is made once.
 
+mod drawers;
 mod server;
 
+pub(crate) use drawers::SCHEMA;
+use drawers::{Teller, reference_text};
 use harbormint_bank::{
-    orders::{Drawer, Outcome, teller_digest},
+    orders::{Drawer, teller_digest},
     reference,
 };
-use harbormint_protocol::{Account, Amount, Digest};
-use harbormint_reserve::{Adjustment, Direction, Rejection};
-use rusqlite::{Result, Row};
+use harbormint_protocol::{Account, Amount};
+use harbormint_reserve::{Adjustment, Direction, Refusal};
+use rusqlite::Result;
 pub(crate) use server::routes;
 
-use super::refused;
 use crate::{book::Book, freshness::Lineage};
-
-/// A key counts only under its `lineage`: a folder that has gone back may lack its removal, and its entries.
-pub(crate) const SCHEMA: &str = "
-    CREATE TABLE IF NOT EXISTS tellers (
-        name TEXT PRIMARY KEY,
-        cash_max INTEGER NOT NULL,
-        taken INTEGER NOT NULL,
-        handed INTEGER NOT NULL,
-        key BLOB NOT NULL,
-        lineage BLOB NOT NULL
-    ) STRICT;
-";
 
 /// What a teller asks for. With no member it only learns about its drawer.
 struct Task {
     key: String,
     /// As the member has told it.
     reference: Option<String>,
-    entry: Option<(Direction, Amount, String)>,
+    entry: Option<Cash>,
+}
+
+struct Cash {
+    direction: Direction,
+    amount: Amount,
+    receipt: String,
 }
 
 /// How things stand after a task.
 struct Counter {
     drawer: Drawer,
-    customer: Option<Customer>,
+    /// With what waits for them at the counter.
+    customer: Option<(Customer, Amount)>,
+    /// The teller whose name is in the entry's reference.
+    maker: String,
+    /// A key that no longer works still learns that its entry was made.
+    is_signed_out: bool,
 }
 
 struct Customer {
     reference: String,
     account: Account,
     counter: Account,
-    waiting: Amount,
 }
 
 /// Why a task was not done. Nothing was changed.
 enum Objection {
     UnknownKey,
     UnknownMember,
+    /// The folder waits for its keeper, and cannot tell yet whether an entry was made.
+    Copy,
     /// Only so much more can be taken in.
     OverLimit(Amount),
     /// The member has put only so much on the counter.
@@ -62,122 +64,97 @@ enum Objection {
 }
 
 impl Book {
-    pub(super) fn add_teller(
-        &self,
-        name: &str,
-        key: Digest,
-        cash_max: Amount,
-        lineage: Lineage,
-    ) -> Result<Outcome> {
-        if self.drawers()?.iter().any(|it| it.name == name) {
-            return Ok(refused(
-                "there is a teller of that name: count their drawer, and remove them first",
-            ));
-        }
-        let row = (name, cash_max.0.min(i64::MAX as u64), key.0, lineage.to_bytes());
-        self.tables
-            .write("INSERT INTO tellers VALUES (?, ?, 0, 0, ?, ?)", row)
-            .map(|()| Outcome::Done)
-    }
-
-    pub(super) fn remove_teller(&self, name: &str) -> Result<Outcome> {
-        let removed =
-            self.tables.read("DELETE FROM tellers WHERE name = ? RETURNING *", [name], drawer)?;
-        Ok(removed
-            .map_or(refused("there is no teller of that name"), |it| Outcome::Drawers(vec![it])))
-    }
-
-    pub(super) fn drawers(&self) -> Result<Vec<Drawer>> {
-        self.tables
-            .0
-            .prepare_cached("SELECT * FROM tellers ORDER BY name")?
-            .query_map((), drawer)?
-            .collect()
-    }
-
-    /// Voids their keys, since the original of this folder may have.
-    pub(crate) fn suspend_tellers(&self) -> Result<()> {
-        self.tables.write("UPDATE tellers SET lineage = x''", ())
-    }
-
     fn serve_teller(&mut self, task: Task, lineage: Lineage) -> Result<Result<Counter, Objection>> {
         if self.tables.is_copy()? {
-            return Ok(Err(Objection::Reserve(Rejection::Copy.into())));
+            return Ok(Err(Objection::Copy));
         }
-        let query = "SELECT * FROM tellers WHERE key = ? AND lineage = ?";
-        let signed_in = (teller_digest(&task.key).0, lineage.to_bytes());
-        let Some(mut drawer) = self.tables.read(query, signed_in, drawer)? else {
+        let (tellers, key) = (self.tellers()?, teller_digest(&task.key));
+        let Some(teller) = tellers.iter().find(|it| it.key == key) else {
             return Ok(Err(Objection::UnknownKey));
         };
-        let Some(told) = task.reference else { return Ok(Ok(Counter { drawer, customer: None })) };
-        // People leave the two letters out.
-        let found = [reference::find(&told), reference::find(&format!("RF{told}"))];
-        let reference = found.into_iter().flatten().next().unwrap_or_default();
-        let Some(account) = self.member_with(&reference)? else {
-            return Ok(Err(Objection::UnknownMember));
-        };
-        let counter = self.counter_account(account);
-        if let Some((direction, amount, receipt)) = task.entry {
-            let name = format!("teller {} {receipt}", drawer.name);
-            let entry = Adjustment {
-                account: if direction == Direction::Credit { account } else { counter },
-                direction,
-                amount,
-                reference: Adjustment::reference_of(&name),
-            };
-            if let Err(objection) = self.enter_cash(&mut drawer, entry)? {
-                return Ok(Err(objection));
+        let is_signed_out = !teller.is_at_work(&lineage);
+        let customer = task.reference.as_deref().map(|it| self.customer(it)).transpose()?.flatten();
+        let entry = customer.as_ref().zip(task.entry.as_ref());
+        let maker = entry.map(|it| self.maker_of(it, &tellers)).transpose()?.flatten();
+        match (entry, &maker) {
+            (_, Some(_)) => {}
+            _ if is_signed_out => return Ok(Err(Objection::UnknownKey)),
+            (Some(entry), None) => {
+                if let Err(objection) = self.enter_cash(&teller.drawer, entry)? {
+                    return Ok(Err(objection));
+                }
             }
-            self.note_cause(entry.reference, ("keeper", &name))?;
-            self.keep_enrolled(account)?;
+            (None, None) if customer.is_none() && task.reference.is_some() => {
+                return Ok(Err(Objection::UnknownMember));
+            }
+            (None, None) => {}
         }
-        let (reference, waiting) = (reference::printed(&reference), self.tables.balance(counter)?);
-        Ok(Ok(Counter {
-            drawer,
-            customer: Some(Customer { reference, account, counter, waiting }),
+        let drawer = self.teller(&teller.drawer.name)?.expect("no teller loses its row").drawer;
+        let waiting = customer.as_ref().map(|it| self.tables.balance(it.counter)).transpose()?;
+        let maker = maker.unwrap_or_else(|| drawer.name.clone());
+        Ok(Ok(Counter { drawer, customer: customer.zip(waiting), maker, is_signed_out }))
+    }
+
+    fn customer(&self, told: &str) -> Result<Option<Customer>> {
+        // People leave the two letters out.
+        let found = [reference::find(told), reference::find(&format!("RF{told}"))];
+        let reference = found.into_iter().flatten().next().unwrap_or_default();
+        Ok(self.member_with(&reference)?.map(|account| Customer {
+            reference: reference::printed(&reference),
+            account,
+            counter: self.counter_account(account),
         }))
+    }
+
+    /// The teller who has made this entry already. A page may have changed its key since.
+    fn maker_of(
+        &self,
+        (customer, cash): (&Customer, &Cash),
+        all: &[Teller],
+    ) -> Result<Option<String>> {
+        for Teller { drawer: Drawer { name, .. }, .. } in all {
+            let id = cash.adjustment(customer, name).id(&self.identity.public());
+            if self.tables.number(id.0)?.is_some() {
+                return Ok(Some(name.clone()));
+            }
+        }
+        Ok(None)
     }
 
     fn enter_cash(
         &mut self,
-        drawer: &mut Drawer,
-        entry: Adjustment,
+        Drawer { name, cash_max, taken, handed }: &Drawer,
+        (customer, cash): (&Customer, &Cash),
     ) -> Result<Result<(), Objection>> {
-        if self.tables.number(entry.id(&self.identity.public()).0)?.is_some() {
-            return Ok(Ok(()));
-        }
-        let (sum, most) = match entry.direction {
-            Direction::Credit => {
-                let room = drawer
-                    .cash_max
-                    .0
-                    .saturating_add(drawer.handed.0)
-                    .saturating_sub(drawer.taken.0);
-                (&mut drawer.taken, Amount(room))
+        let room = Amount(cash_max.0.saturating_add(handed.0).saturating_sub(taken.0));
+        let waiting = self.tables.balance(customer.counter)?;
+        match cash.direction {
+            Direction::Credit if cash.amount > room => return Ok(Err(Objection::OverLimit(room))),
+            Direction::Debit if cash.amount > waiting => {
+                return Ok(Err(Objection::NotCashedOut(waiting)));
             }
-            Direction::Debit => (&mut drawer.handed, self.tables.balance(entry.account)?),
-        };
-        let Some(new_sum) = sum
-            .try_add(entry.amount)
-            .ok()
-            .filter(|it| entry.amount <= most && it.0 <= i64::MAX as u64)
-        else {
-            return Ok(Err(match entry.direction {
-                Direction::Credit => Objection::OverLimit(most),
-                Direction::Debit => Objection::NotCashedOut(most),
-            }));
-        };
-        match self.adjust(entry, false)?.map(|it| it.refusal) {
-            Ok(None) => *sum = new_sum,
-            Ok(Some(refusal)) => return Ok(Err(Objection::Reserve(refusal.into()))),
-            Err(rejection) => return Ok(Err(Objection::Reserve(rejection.into()))),
+            _ => {}
         }
-        let update = "UPDATE tellers SET taken = ?, handed = ? WHERE name = ?";
-        self.tables.write(update, (drawer.taken.0, drawer.handed.0, &drawer.name)).map(Ok)
+        let entry = cash.adjustment(customer, name);
+        // The opposite entry under a reference would undo the first, which only the keeper may.
+        if !self.tables.adjustments_with(entry.reference)?.is_empty() {
+            return Ok(Err(Objection::Reserve(Refusal::ReferenceUsed.into())));
+        }
+        self.note_cause(entry.reference, ("keeper", &reference_text(name, &cash.receipt)))?;
+        match self.adjust(entry, false)?.map(|it| it.refusal) {
+            Ok(None) => self.keep_enrolled(customer.account).map(Ok),
+            Ok(Some(refusal)) => Ok(Err(Objection::Reserve(refusal.into()))),
+            Err(rejection) => Ok(Err(Objection::Reserve(rejection.into()))),
+        }
     }
 }
 
-fn drawer(row: &Row) -> Result<Drawer> {
-    let amount = |at| row.get(at).map(Amount);
-    Ok(Drawer { name: row.get(0)?, cash_max: amount(1)?, taken: amount(2)?, handed: amount(3)? })
+impl Cash {
+    fn adjustment(&self, customer: &Customer, teller: &str) -> Adjustment {
+        let Self { direction, amount, ref receipt } = *self;
+        let account =
+            if direction == Direction::Credit { customer.account } else { customer.counter };
+        let reference = Adjustment::reference_of(&reference_text(teller, receipt));
+        Adjustment { account, direction, amount, reference }
+    }
 }

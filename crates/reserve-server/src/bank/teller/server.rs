@@ -13,7 +13,7 @@ use harbormint_reserve::{Direction, Rejection};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{Counter, Objection, Task};
+use super::{Cash, Counter, Objection, Task};
 use crate::{
     book::Book,
     price,
@@ -21,6 +21,8 @@ use crate::{
 };
 
 const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+const SIGNED_OUT: &str = "this key does not work: ask the keeper for a new one";
 
 /// Each text of a call.
 const TEXT_BYTES_MAX: usize = 100;
@@ -84,7 +86,9 @@ async fn serve(
     };
     let entry = match (entry, amount, &reference) {
         (None, ..) => None,
-        (Some(it), Some(amount), Some(_)) => Some((it.direction, amount, it.receipt)),
+        (Some(it), Some(amount), Some(_)) => {
+            Some(Cash { direction: it.direction, amount, receipt: it.receipt })
+        }
         _ => return Err(Rejection::Malformed.into()),
     };
     let (hold, is_entry) = (desk.witnesses.hold(), entry.is_some());
@@ -92,8 +96,11 @@ async fn serve(
     let (lineage, task) = (hold.lineage(desk.run).await?, Task { key, reference, entry });
     let work = move |book: &mut Book| Ok((book.serve_teller(task, lineage)?, book.tables.length()));
     let (outcome, length) = desk.call(caller.book.pay(price::TRANSFER).await, work).await?;
-    if is_entry && outcome.is_ok() {
-        hold.until_pinned(length).await?;
+    match outcome {
+        Err(Objection::Copy) if is_entry => return Err(Rejection::Copy.into()),
+        Err(Objection::Copy) => {}
+        // Any other answer shows the drawer or the counter, or rests on them.
+        _ => hold.until_pinned(length).await?,
     }
     Unit::show_on_this_thread(unit);
     let answer = describe(outcome, amount);
@@ -103,22 +110,27 @@ async fn serve(
 
 fn describe(outcome: Result<Counter, Objection>, amount: Option<Amount>) -> Value {
     let why = match outcome {
-        Ok(Counter { drawer, customer }) => {
-            let customer = customer.map(|it| {
+        Ok(Counter { drawer, customer, maker, is_signed_out }) => {
+            let customer = customer.map(|(it, waiting)| {
                 json!({
-                    "reference": it.reference, "waiting": it.waiting.to_string(),
-                    "is_covered": amount <= Some(it.waiting),
+                    "reference": it.reference, "waiting": waiting.to_string(),
+                    "is_covered": amount <= Some(waiting),
                     "credit": Address(it.account).to_string(), "debit": Address(it.counter).to_string(),
                 })
             });
-            return json!({
+            let mut answer = json!({
                 "teller": drawer.name, "taken": drawer.taken.to_string(), "handed": drawer.handed.to_string(),
-                "amount": amount.map(|it| it.to_string()), "customer": customer,
+                "amount": amount.map(|it| it.to_string()), "customer": customer, "maker": maker,
             });
+            if is_signed_out {
+                (answer["objection"], answer["is_signed_out"]) = (SIGNED_OUT.into(), true.into());
+            }
+            return answer;
         }
         Err(Objection::UnknownKey) => {
-            return json!({ "objection": "this key does not work: ask the keeper for a new one", "is_signed_out": true });
+            return json!({ "objection": SIGNED_OUT, "is_signed_out": true });
         }
+        Err(Objection::Copy) => Rejection::Copy.to_string(),
         Err(Objection::UnknownMember) => {
             "nobody has that reference. Check it, and have the member open Deposit in their wallet"
                 .into()

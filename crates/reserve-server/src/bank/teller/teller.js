@@ -4,12 +4,20 @@
 
 /**
  * @typedef {"credit" | "debit"} Direction
- * @typedef {{ reference: string, amount: string, entry: { direction: Direction, receipt: string } }} Entry
+ * @typedef {object} Entry It is always sent with the key under which it was begun.
+ * @property {string} [key]
+ * @property {string} reference
+ * @property {string} amount
+ * @property {{ direction: Direction, receipt: string }} entry
  */
 
 export {};
 
 const RETRY_MS = 1000;
+/** A button that has just appeared takes no press for so long, since that may be a double tap's second. */
+const UNREADY_MS = 700;
+/** Begins the name under which an entry is stored until the teller has seen its answer. Each tab has its own. */
+const PENDING = "teller-pending";
 /** Entries that are kept for the keeper, who needs those since the last backup. */
 const RECORDS_MAX = 5000;
 
@@ -19,6 +27,10 @@ const stored = (/** @type {string} */ name) => JSON.parse(localStorage.getItem(n
 
 /** @type {Entry | undefined} */
 let proposed;
+/** @type {string[]} The names of the stored entries that this tab has to show, the present one first. */
+let unseen = [];
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let unready;
 
 /**
  * @param {string} screen
@@ -26,7 +38,10 @@ let proposed;
  */
 function show(screen, ...buttons) {
   for (const id of ["sign-in", "counter", "entry"]) element(id).hidden = id !== screen;
-  for (const id of ["confirm", "back", "next"]) element(id).hidden = !buttons.includes(id);
+  const all = ["confirm", "back", "next"].map(element);
+  for (const it of all) Object.assign(it, { hidden: !buttons.includes(it.id), disabled: true });
+  clearTimeout(unready);
+  unready = setTimeout(() => all.forEach((it) => (it.disabled = false)), UNREADY_MS);
 }
 
 /** @param {string} text */
@@ -49,7 +64,7 @@ async function call(task) {
     if (answer.teller !== undefined || answer.objection) {
       complain(answer.objection ?? "");
       if (answer.is_signed_out) show("sign-in");
-      if (answer.objection) return { isSignedOut: !!answer.is_signed_out };
+      if (answer.teller === undefined) return { isSignedOut: !!answer.is_signed_out };
       element("teller").textContent = answer.teller;
       element("drawer").textContent =
         `You have taken in ${answer.taken}, and handed out ${answer.handed}.`;
@@ -73,7 +88,7 @@ async function propose(direction) {
       `the member has cashed out only ${customer.waiting}. Have them redeem "In cash"`,
     );
   const receipt = crypto.getRandomValues(new BigUint64Array(1))[0]?.toString(36) ?? "";
-  proposed = { ...typed, entry: { direction, receipt } };
+  proposed = { key: localStorage.getItem("teller-key") ?? "", ...typed, entry: { direction, receipt } };
   element("step").textContent =
     direction === "credit" ? `Have you got ${amount} in cash?` : `Hand out ${amount}?`;
   element("customer").textContent = customer.reference;
@@ -88,14 +103,14 @@ async function enter(entry, isRepeat) {
   const { direction, receipt } = entry.entry;
   element("step").textContent = direction === "credit" ? "Entering it…" : "Hand nothing out yet…";
   show("entry");
-  const { customer, amount, teller, isSignedOut } = await call(entry);
+  const { customer, amount, maker, isSignedOut } = await call(entry);
   if (customer) {
     const row = [
       new Date().toISOString(),
       direction,
       customer[direction],
       amount,
-      `teller ${teller} ${receipt}`,
+      `teller ${maker} ${receipt}`,
     ];
     /** @type {string[][]} */
     const others = (stored("teller-records") ?? []).filter(
@@ -105,12 +120,14 @@ async function enter(entry, isRepeat) {
     element("step").textContent =
       direction === "credit" ? `✓ ${amount} is credited` : `✓ Hand out ${amount} now`;
     element("customer").textContent = customer.reference;
+    const way = direction === "credit" ? "in from" : "out to";
+    element("last").textContent = `Last entry: ${amount} ${way} ${customer.reference}.`;
     if (isRepeat && direction === "debit")
       complain("this is the last entry again, and was made only once. Do not hand it out twice");
     // It stays pending until the teller has seen this.
     return show("entry", "next");
   }
-  localStorage.removeItem("teller-pending");
+  localStorage.removeItem(unseen.shift() ?? "");
   // An earlier try may have come before the key was removed.
   if (isSignedOut)
     return complain(
@@ -123,8 +140,14 @@ async function enter(entry, isRepeat) {
 async function signIn(text) {
   if (text) localStorage.setItem("teller-key", /hmteller_[0-9a-f]+/.exec(text)?.[0] ?? "none");
   if (localStorage.getItem("teller-key") === null) return show("sign-in");
-  const pending = stored("teller-pending");
-  if (pending) return enter(pending, true);
+  unseen = Object.keys(localStorage).filter((name) => name.startsWith(PENDING));
+  return carryOn();
+}
+
+/** Shows the next entry whose answer the teller may not have seen, or else the counter. */
+async function carryOn() {
+  unseen = unseen.filter(stored);
+  if (unseen[0]) return enter(stored(unseen[0]), true);
   if ((await call({})).teller !== undefined) show("counter");
 }
 
@@ -157,14 +180,17 @@ element("counter").addEventListener("submit", (event) => {
 });
 element("confirm").addEventListener("click", () => {
   if (!proposed) return;
-  localStorage.setItem("teller-pending", JSON.stringify(proposed));
+  const name = `${PENDING}-${proposed.entry.receipt}`;
+  localStorage.setItem(name, JSON.stringify(proposed));
+  unseen.unshift(name);
   void enter(proposed);
 });
 element("back").addEventListener("click", () => show("counter"));
 element("next").addEventListener("click", () => {
-  localStorage.removeItem("teller-pending");
+  localStorage.removeItem(unseen.shift() ?? "");
   element("reference").value = element("amount").value = "";
-  show("counter");
+  show("entry");
+  void carryOn();
 });
 element("save").addEventListener("click", save);
 addEventListener("hashchange", start);
