@@ -21,7 +21,7 @@ pub fn read(text: &str, unit: Option<&Unit>) -> Result<Amount> {
 /// Reads a whole number of the smallest unit.
 pub fn read_smallest(text: &str) -> Result<Amount> {
     let Ok(whole) = text.trim().parse() else {
-        bail!("with --smallest-unit, give a whole number: 4000 for 40.00 EUR")
+        bail!("with --smallest-unit, give a whole number of the mint's smallest unit")
     };
     Ok(Amount(whole))
 }

@@ -36,7 +36,7 @@ pub struct Entry {
     /// How much, such as 40.00 or "40 EUR". In a unit with decimals, a bare 40 is refused.
     amount: String,
 
-    /// The amount is a whole number of the smallest unit: 4000 for 40.00 EUR.
+    /// The amount is a whole number of the mint's smallest unit. That is a cent only if the mint has two decimals.
     #[arg(long)]
     smallest_unit: bool,
 
