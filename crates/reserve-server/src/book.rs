@@ -114,6 +114,17 @@ impl Book {
                  If its key is lost for good, see \"A lost key\" in docs/reserve.md",
             ));
         }
+        let unit = &federation.charter().unit;
+        if !self.is_mint(federation.account())
+            && let Some(other) = self.federations().find(|it| it.charter().unit != *unit)
+        {
+            return Err(io::Error::other(format!(
+                "{:?} has another unit, or other decimals, than {:?}. All accounts at a reserve \
+                 count in one, so that mint needs a reserve of its own",
+                federation.charter().name,
+                other.charter().name
+            )));
+        }
         self.tables.put_mint(&federation).map_err(io::Error::other)?;
         let known = self.mints.get(&federation.account());
         let turnover = known.map(|it| it.turnover).unwrap_or_default();

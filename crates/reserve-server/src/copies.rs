@@ -12,7 +12,7 @@ use std::{
 
 use harbormint_anchor::DirectoryId;
 use harbormint_protocol::{Era, FederationId, decode, encode};
-use rusqlite::{Connection, Params, Result};
+use rusqlite::{Connection, Error, Params, Result};
 
 use crate::{
     book::Book,
@@ -145,14 +145,16 @@ impl Anchorage {
             book.record_changes()?;
             let renew = || DirectoryId::create(&self.folder, "../lock");
             let anchor = (changes_beside_rows(book) > changes).then(renew).transpose();
-            if let Ok(Some(anchor)) = &anchor {
+            // Nothing is committed without its anchor: a start has just struck out the last one.
+            let anchor = anchor.map_err(|error| Error::ToSqlConversionFailure(error.into()))?;
+            if let Some(anchor) = &anchor {
                 book.tables.write("UPDATE folder SET anchor = ?", [encode(anchor)])?;
             }
             Ok((answers, anchor))
         });
         let (answers, anchor) = done.map_err(io::Error::other)?;
         let commits = || book.commits().map_err(io::Error::other);
-        if let Some(anchor) = anchor? {
+        if let Some(anchor) = anchor {
             anchor.remove_others(&self.folder)?;
             self.anchored_commits.set(commits()?);
         } else if book.rows_written > rows_before {

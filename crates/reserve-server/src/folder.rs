@@ -177,7 +177,9 @@ pub(crate) fn sync_names(folder: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use harbormint_protocol::{Account, Amount, Nonce};
+    use harbormint_protocol::{Account, Amount, Dealt, Nonce, Unit};
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha20Rng;
 
     use super::*;
     use harbormint_reserve::Transfer;
@@ -203,6 +205,38 @@ mod tests {
         copy(restarted, cut, "reserve.sqlite");
         let tables = crate::tables::Tables::new(connect(cut), &key.public()).unwrap();
         assert_eq!(tables.commits().unwrap(), 7);
+    }
+
+    #[test]
+    fn a_start_that_cannot_make_its_anchor_leaves_the_folder_an_original() {
+        let folder = tempfile::tempdir().unwrap();
+        let start = || open(folder.path(), identity(folder.path()).unwrap(), Terms::PLAY).unwrap();
+        let (mut book, anchorage, _, lock) = start();
+        let [anchors, aside] = ["anchor", "aside"].map(|it| folder.path().join(it));
+        fs::rename(&anchors, &aside).unwrap();
+        let strike_out = |book: &mut Book| book.tables.write("UPDATE folder SET anchor = x''", ());
+        anchorage.transact(&mut book, strike_out).unwrap_err();
+        fs::rename(&aside, &anchors).unwrap();
+        drop((book, lock));
+        assert!(!start().0.tables.is_copy().unwrap());
+    }
+
+    #[test]
+    fn a_mint_with_another_unit_than_the_first_gets_no_account() {
+        let folder = tempfile::tempdir().unwrap();
+        let key = identity(folder.path()).unwrap();
+        let (mut book, ..) = open(folder.path(), key.clone(), Terms::PLAY).unwrap();
+        let mut rng = ChaCha20Rng::seed_from_u64(0);
+        let mut register = |unit: Option<(&str, u8)>| {
+            let dealt = Dealt::new(4, &mut rng, |charter| {
+                charter.reserve.identity = key.public();
+                charter.unit = unit.map(|(code, decimals)| Unit { code: code.into(), decimals });
+            });
+            book.register(dealt.unwrap().federation, false).is_ok()
+        };
+        let units = [Some(("EUR", 4)), Some(("EUR", 2)), Some(("CHF", 4)), None, Some(("EUR", 4))];
+        assert_eq!(units.map(&mut register), [true, false, false, false, true]);
+        assert_eq!(book.federations().count(), 2);
     }
 
     /// SQLite has no checksums, and its own check sees only a table that differs from its index.
