@@ -12,7 +12,7 @@ use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use clap::Args;
 use commonware_runtime::Supervisor;
 use futures::future::{join_all, select_ok};
-use harbormint_client::amendments::follow_mint;
+use harbormint_client::amendments::follow_invite;
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{Federation, Invite, UncheckedFederation, limits::FRAME_BYTES_MAX};
 use harbormint_runtime::{Context, without_disk};
@@ -116,7 +116,7 @@ impl Command {
             let advice = "no address in the invite gives the federation file: name that file";
             (fetched.context(advice)?, invite)
         };
-        follow_mint(&federation, None, timeout).await;
+        follow_invite(&federation, &invite, timeout).await;
         Ok(Doctor { context, federation, invite, timeout })
     }
 }

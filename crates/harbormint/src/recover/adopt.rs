@@ -38,13 +38,15 @@ pub async fn adopt(operator: &Signatory) -> Result<()> {
             );
         }
         // Every operator is given the same reference, so the keeper cannot pay it in twice.
+        // References belong to the whole reserve, so it names the mint.
         Err(Objection::Shortfall(amount)) => bail!(
             "the mint's account at the reserve lacks {}, so nothing is signed. Once that is paid \
-             in, the keeper runs `harbormint reserve credit {} {amount} --smallest-unit --reference top-up-{} \
+             in, the keeper runs `harbormint reserve credit {} {amount} --smallest-unit --reference top-up-{}-{} \
              --data FOLDER`",
             in_unit(federation, amount),
             Address(federation.account()),
-            findings.top_ups + 1
+            findings.top_ups + 1,
+            &federation.id().to_string()[..8]
         ),
         Err(why) => bail!(why),
     };

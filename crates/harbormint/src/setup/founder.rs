@@ -179,7 +179,10 @@ impl Founder {
         files::write_json(&self.file.federation, &federation)?;
         harbormint_guardian_server::initialize(&self.data, &federation)?;
         files::rename(&self.unfinished(), &self.keys)?;
-        if let Err(error) = fs::remove_file(&self.identity.path) {
+        // A run with `--finished` may be in another folder, and other keys have the same name.
+        if self.identity.read(passphrase).is_ok_and(|it| it.public() == keys.identity.public())
+            && let Err(error) = fs::remove_file(&self.identity.path)
+        {
             tracing::warn!(%error, "cannot delete {}", self.identity.path.display());
         }
         announce(&federation, &keys);

@@ -366,6 +366,18 @@ fn an_invite_learns_of_amendments_from_a_reserve_that_has_moved() {
 }
 
 #[test]
+fn the_doctor_learns_of_a_move_that_only_the_invites_gateway_can_tell() {
+    with_federation(4, async |local, _| {
+        let (moved, gateway) = (move_reserve(local), local.url(Node::Gateway(0)));
+        wait_until(|| get(&format!("{gateway}/amendments/1")).is_some());
+        local.guardians().for_each(|node| local.kill(node).unwrap());
+        let invite = Invite::new(local.federation(), vec![gateway]);
+        let said = Shell::new().refuse(&format!("doctor --timeout 2 {invite}"));
+        assert!(said.contains(&moved), "{said}");
+    });
+}
+
+#[test]
 fn a_move_in_the_file_beats_an_amendment_that_the_reserve_has_missed() {
     with_federation(4, async |local, member| {
         let notes = member.deposit(&[0]).await;

@@ -129,6 +129,8 @@ fn an_adoption_needs_the_shortfall_paid_in_and_voids_the_certificates_of_lost_de
             // Two operators pass on what they were told, and it is paid in once.
             for said in [said, shell.fail(&adopt(local, 1))] {
                 let reference = said.split(' ').skip_while(|it| *it != "--reference").nth(1);
+                // Another mint at this reserve must get another reference.
+                assert!(reference.unwrap().ends_with(&member.federation.id().to_string()[..8]));
                 let options = format!("--reference {} --data {data}", reference.unwrap());
                 shell.succeed(&format!("reserve credit {mint} {paid_in} {options} --url {url}"));
             }

@@ -181,7 +181,10 @@ fn a_founder_that_died_after_all_had_signed_finishes_alone_and_tells_the_fingerp
     let fingerprint = founders.federation().fingerprint().to_string();
 
     fs::rename(shell.path("1/keys"), shell.path("1/keys.unfinished")).unwrap();
+    // It deletes the file of its own identity, and not another key of that name.
+    shell.succeed(&format!("setup code --name other --address 127.0.0.1:1 {}", identity(1)));
     assert!(shell.succeed(&founders.run(1)).contains(&fingerprint));
+    assert!(shell.path("1/identity").exists());
     assert!(shell.fail(&founders.run(1)).contains(&fingerprint));
 
     // Neither of these is a reason to panic.
