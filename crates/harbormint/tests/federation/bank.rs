@@ -483,7 +483,7 @@ fn the_reserves_statement_has_a_row_for_every_cent_and_fee() {
 
 #[test]
 fn a_tellers_entries_count_once_and_stay_within_the_limit_and_the_members_consent() {
-    with_charter(4, euros, async |local, _| {
+    with_charter(4, euros, async |local, member| {
         let (office, url) = (&Office::open(local), format!("{}/teller", local.url(Node::Reserve)));
         let key = office.keeper("teller add Kiosk --limit 60.00").trim().to_owned();
         let enter = |key: &str, direction: &str, amount: &str, receipt: &str| {
@@ -516,6 +516,7 @@ fn a_tellers_entries_count_once_and_stay_within_the_limit_and_the_members_consen
         assert!(office.keeper("teller remove Kiosk").contains("holds 60.00 EUR more"));
         assert!(enter(&key, "credit", "50", "a").contains("key does not work"));
         restore(local, "old");
+        adopt_the_journal(local, &member).await;
         assert!(enter(&key, "credit", "50", "a").contains("key does not work"));
     });
 }
@@ -527,7 +528,8 @@ fn a_restored_reserve_exports_no_payout_again() {
         office.keeper(&format!("credit {} 30.00", office.cash_out));
         back_up(local, "old");
         office.export("monday");
-        until_all(local, |it| it.pin.head.length == 2);
+        let length = member.reserve.status().await.unwrap().length;
+        until_all(local, |it| it.pin.head.length == length);
 
         restore(local, "old");
         adopt_the_journal(local, &member).await;
