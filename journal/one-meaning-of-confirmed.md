@@ -26,7 +26,18 @@ The model `lab/models/src/mirror.rs` has these rules, with images, restores, the
 
 ## What it costs
 
-COSTS
+These are counted from the code. They were not timed, since the only machine was at a load of 170 to 300. A round of ordering is what a transfer's verdict already waits for.
+
+| | what is added |
+|---|---|
+| a deposit or a transfer | no wait, and two writes to an array |
+| a payout of the witness | the same |
+| a payout of another mint | it is made as before, and settled one round of the witness's ordering later |
+| a balance | nothing, unless the account has changed since the last pin. Then up to one round |
+| an import | one line for each call of up to 1,000 entries. It waited for the pin already, unless it moved no money |
+| any other command of the bank's that changes a row | one line, and one round where it waited only for the mirror |
+| `credit --reference` | nothing. Its second call no longer waits for the mirror |
+| a first cash-out to an IBAN | one line, and one round |
 
 ## What stays
 

@@ -7,7 +7,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use harbormint_protocol::Amount;
 use harbormint_testkit::local::Node;
 
 use crate::harness::{PATIENCE, PROGRAM, with_federation};
@@ -22,7 +21,7 @@ fn a_reserve_that_has_lost_an_answer_does_not_start_and_deletes_nothing() {
         // The last commit must be one that the reserve has answered from.
         local.guardians().for_each(|guardian| local.kill(guardian).unwrap());
         crate::shell::Shell::new().succeed(&crate::reserve_copies::go_alone(local));
-        member.transfer(Amount(1)).await;
+        crate::pin::funded(&member, 1).await;
         local.kill(Node::Reserve).unwrap();
         let folder = local.layout().data(Node::Reserve);
         let contents = || FILES.map(|name| fs::read(folder.join(name)).ok());
