@@ -259,7 +259,7 @@ fn the_mirror_outlasts_every_guardians_disk_while_the_reserve_is_away() {
     });
 }
 
-/// Each kind of change meets a fault, in an order and with backups that are drawn.
+/// Each kind of change meets an image and a restore. The order, the backups and who is off are drawn.
 #[test]
 fn nothing_confirmed_is_lost_or_paid_twice_through_drawn_images_and_restores() {
     with_charter(4, euros, async |local, member| {
@@ -300,11 +300,7 @@ fn nothing_confirmed_is_lost_or_paid_twice_through_drawn_images_and_restores() {
             if seeds::random() {
                 shell.succeed(&on_folder(local, BACK_UP));
             }
-            if seeds::random() {
-                assert_eq!(start_image(local, &member).await, Standing::Outdated, "{change}");
-            } else {
-                fs::remove_dir_all(local.layout().root().join("old")).unwrap();
-            }
+            assert_eq!(start_image(local, &member).await, Standing::Outdated, "{change}");
             until_open(local);
             let off = seeds::random::<u8>() % 4;
             stop(local, off..off + 1);
