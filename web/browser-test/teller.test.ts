@@ -50,7 +50,8 @@ describe("a teller", () => {
     await first.press("Enter it");
     await first.sees("✓ 20.00 EUR is credited");
     await keeper("teller", "remove", "Early");
-    const second = await open(new Phone(await first.page.context().newPage()), await add("Late"));
+    await first.page.goto("about:blank");
+    const second = await open(first, await add("Late"));
     await second.sees("✓ 20.00 EUR is credited");
     assert.match(await keeper("teller", "list"), /^Late has taken in 0.00 EUR/m);
     await second.press("Next member");

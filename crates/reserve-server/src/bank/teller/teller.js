@@ -88,7 +88,11 @@ async function propose(direction) {
       `the member has cashed out only ${customer.waiting}. Have them redeem "In cash"`,
     );
   const receipt = crypto.getRandomValues(new BigUint64Array(1))[0]?.toString(36) ?? "";
-  proposed = { key: localStorage.getItem("teller-key") ?? "", ...typed, entry: { direction, receipt } };
+  proposed = {
+    key: localStorage.getItem("teller-key") ?? "",
+    ...typed,
+    entry: { direction, receipt },
+  };
   element("step").textContent =
     direction === "credit" ? `Have you got ${amount} in cash?` : `Hand out ${amount}?`;
   element("customer").textContent = customer.reference;
