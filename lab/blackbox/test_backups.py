@@ -53,6 +53,11 @@ class Backups(InTown):
             self.back_up("reserve", "new")
         self.assertFalse((self.folder / "new").exists())
 
+    def test_the_reserve_can_read_the_stamp_of_another_users_backup(self) -> None:
+        self.back_up("reserve", "new")
+        files = [self.folder / "new", self.folder / "data/reserve/last-backup"]
+        self.assertEqual([it.stat().st_mode & 0o777 for it in files], [0o600, 0o644])
+
     def test_the_shop_replaces_only_an_earlier_backup_of_its_own(self) -> None:
         (self.folder / "words").write_text("abandon " * 11 + "about")
         self.mint.run("shop", "--data=other", "key", "add", "by-mistake")
