@@ -126,7 +126,17 @@ impl Restoration {
 
     /// Adds all later entries that the guardians of `witness` have in their mirror.
     pub async fn catch_up(&mut self, witness: &Federation) -> io::Result<Heard> {
-        replay::catch_up(&self.book.tables.0, &self.book.identity, witness).await
+        replay::catch_up(&self.book.tables.0, &self.book.identity, witness, true).await
+    }
+
+    /// The mints that have accounts so far. Any may have become the witness since the backup.
+    pub fn mints(&self) -> io::Result<Vec<Federation>> {
+        self.book.tables.mints().map_err(io::Error::other)
+    }
+
+    /// [`Self::catch_up`] for a mint that may not be the witness, so its guardians can only add lines.
+    pub async fn add_later(&mut self, mint: &Federation) -> io::Result<Heard> {
+        replay::catch_up(&self.book.tables.0, &self.book.identity, mint, false).await
     }
 
     /// Checks the database and puts it in place. Returns its journal's length.

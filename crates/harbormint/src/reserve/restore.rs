@@ -78,6 +78,7 @@ impl Command {
     async fn restore(&self) -> Result<(u64, bool, usize)> {
         let named = self.witness.as_deref().map(files::read_json::<Federation>).transpose()?;
         let mut restoration = Restoration::begin(&self.file, &self.data)?;
+        let is_named = named.is_some();
         let Some(witness) = restoration.witness(named)? else {
             ensure!(
                 self.accept_loss,
@@ -86,12 +87,27 @@ impl Command {
             );
             return Ok((restoration.finish()?, false, 0));
         };
-        let (proxy, via) = (&Proxy::default(), self.via.iter().flat_map(|it| &it.0));
-        let ask = |url| tokio::time::timeout(AMENDMENTS_TIMEOUT, follow(&witness, url, proxy));
-        join_all(via.map(String::as_str).map(ask)).await;
-        follow_mint(&witness, None, AMENDMENTS_TIMEOUT).await;
-        let Heard { guardians, failures, left_out } = restoration.catch_up(&witness).await?;
-        let needed = witness.t();
+        self.find_guardians(&witness).await;
+        let (mut heard, mut needed) = (restoration.catch_up(&witness).await?, witness.t());
+        let left_out = heard.left_out;
+        // Only a witness's guardians get records, so a mint that has later ones has taken that part over.
+        for mint in
+            restoration.mints()?.into_iter().filter(|it| !is_named && it.id() != witness.id())
+        {
+            let mint = restoration.witness(Some(mint))?.expect("it is named");
+            self.find_guardians(&mint).await;
+            let other = restoration.add_later(&mint).await?;
+            if other.has_added {
+                (heard, needed) = (other, mint.t());
+            } else if other.guardians < mint.t() {
+                say(&format!(
+                    "Too few guardians of the mint {} have answered. If it was the witness, entries \
+                     may be missing: restore again once they are up.",
+                    mint.id()
+                ))?;
+            }
+        }
+        let Heard { guardians, failures, .. } = heard;
         ensure!(
             guardians >= needed || self.accept_loss,
             "it takes the mirrors of {needed} guardians, and only {guardians} can be used:\n{}\n\
@@ -102,5 +118,13 @@ impl Command {
         );
         failures.iter().for_each(|it| tracing::warn!("went on without the guardian at {it}"));
         Ok((restoration.finish()?, guardians >= needed, left_out))
+    }
+
+    /// Has `mint` follow the amendments that say where its guardians are now.
+    async fn find_guardians(&self, mint: &Federation) {
+        let (proxy, via) = (&Proxy::default(), self.via.iter().flat_map(|it| &it.0));
+        let ask = |url| tokio::time::timeout(AMENDMENTS_TIMEOUT, follow(mint, url, proxy));
+        join_all(via.map(String::as_str).map(ask)).await;
+        follow_mint(mint, None, AMENDMENTS_TIMEOUT).await;
     }
 }

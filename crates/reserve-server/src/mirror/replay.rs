@@ -31,6 +31,8 @@ pub struct Heard {
     pub failures: Vec<String>,
     /// How many of the backup's last lines are left out, since the guardians have confirmed others in their place.
     pub left_out: usize,
+    /// Whether these guardians had records that the database lacked.
+    pub has_added: bool,
 }
 
 type Failure = Box<dyn Error>;
@@ -65,10 +67,13 @@ struct Branch {
 }
 
 /// Brings `database` to the branch that t guardians of `witness` agree with, or else to the nearest.
+///
+/// Unless it `may_replace` lines, only a branch that keeps the whole journal will do.
 pub(crate) async fn catch_up(
     database: &Connection,
     key: &SigningKey,
     witness: &Federation,
+    may_replace: bool,
 ) -> io::Result<Heard> {
     let sites = Vec::from_iter(witness.guardian_ids().map(|id| (id, witness.sites(id))));
     let http = tls::client_for(sites.iter().flat_map(|it| &it.1).map(|it| it.url.as_str()));
@@ -82,7 +87,7 @@ pub(crate) async fn catch_up(
         }))
     });
     let mut shown = join_all(join_all(pins).await.into_iter().map(Shown::ask)).await;
-    let chosen = choose(database, &mut shown, witness.t()).await;
+    let chosen = choose(database, &mut shown, witness.t(), may_replace).await;
     let branch = chosen.map_err(|why| io::Error::other(cause(&why)))?;
     Ok(branch.heard(&shown))
 }
@@ -92,6 +97,7 @@ async fn choose(
     database: &Connection,
     shown: &mut [Shown<'_>],
     quorum: usize,
+    may_replace: bool,
 ) -> Result<Branch, Failure> {
     let backup = chain::last_heads(database, COMPARED_LINES_MAX)?;
     let mut tried = vec![Branch::of(database, None, shown, &backup)?];
@@ -106,7 +112,9 @@ async fn choose(
     };
     loop {
         let best = |shown: &[Shown], tried: &[Branch]| {
-            (0..tried.len()).max_by_key(|at| tried[*at].rank(shown, quorum))
+            (0..tried.len())
+                .filter(|at| may_replace || tried[*at].left_out == 0)
+                .max_by_key(|at| tried[*at].rank(shown, quorum))
         };
         let next = untried(shown, &tried).or_else(|| tried[best(shown, &tried)?].from);
         let Some(at) = next else { return Ok(tried.swap_remove(0)) };
@@ -224,7 +232,12 @@ impl Branch {
         };
         let others = shown.iter().enumerate().filter(|(at, _)| !agreeing.contains(at));
         let failures = others.map(failure).collect();
-        Heard { guardians: agreeing.len(), failures, left_out: self.left_out }
+        Heard {
+            guardians: agreeing.len(),
+            failures,
+            left_out: self.left_out,
+            has_added: self.from.is_some(),
+        }
     }
 }
 
