@@ -26,7 +26,7 @@ The model `lab/models/src/mirror.rs` has these rules, with images, restores, the
 
 ## What it costs
 
-These are counted from the code. They were not timed, since the only machine was at a load of 170 to 300. A round of ordering is what a transfer's verdict already waits for.
+This is counted from the code. A round of ordering is what a transfer's verdict already waits for.
 
 | | what is added |
 |---|---|
@@ -38,6 +38,20 @@ These are counted from the code. They were not timed, since the only machine was
 | any other command of the bank's that changes a row | one line, and one round where it waited only for the mirror |
 | `credit --reference` | nothing. Its second call no longer waits for the mirror |
 | a first cash-out to an IBAN | one line, and one round |
+
+Three runs in turn, with four guardians on loopback, bear out little more than the last rows. The 32 cores were at a load of 270 to 450, and the new program was the tests' build against the release of 0.5. Each figure is the median of nine commands, or of three imports, in ms.
+
+| command | 0.5 | with these rules |
+|---|---|---|
+| `credit --reference` | 378, 330, 137 | 122, 85, 207 |
+| `wallet deposit` | 631, 1,217, 395 | 1,443, 362, 649 |
+| `wallet account` | 147, 490, 254 | 302, 108, 193 |
+| `wallet redeem`, and then `account` | 350, 882, 1,089 | 2,192, 1,262, 633 |
+| an import of 3,000 entries | 606, 1,459, 2,709 | 2,044, 3,306, 3,494 |
+| `bank` | 34, 47, 88 | 141, 529, 486 |
+| the address for a new IBAN | 166, 152, 570 | 656, 698, 305 |
+
+The import was slower in each pair. The other build may explain that, and release builds on a quiet machine have yet to show it.
 
 ## What stays
 

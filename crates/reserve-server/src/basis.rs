@@ -3,11 +3,8 @@
 //! The pin is the one meaning of *confirmed*: a start, a restore and an adoption all go by it. So a
 //! change that moves no money, such as a teller's removal, gets a line too: a *mark*.
 
-use harbormint_protocol::{Account, TransferId};
+use harbormint_protocol::Account;
 use harbormint_reserve::{Movement, Refusal};
-use rusqlite::Result;
-
-use crate::book::Book;
 
 /// The last line that changed each balance, and the last mark.
 pub(crate) struct Bases {
@@ -44,22 +41,4 @@ impl Bases {
 /// Holding accounts all begin alike.
 fn slot(Account([.., low, high]): Account) -> usize {
     u16::from_le_bytes([low, high]).into()
-}
-
-impl Book {
-    /// Adds a line that moves nothing. It has the form of a refusal, which every reader of the journal
-    /// passes over. Its id is random, so a journal that has it also has all changes before it.
-    pub fn mark(&mut self) -> Result<()> {
-        self.record_refusal(TransferId(rand::random()), Refusal::NoAmount)
-    }
-
-    /// Runs `call`, and adds a [mark](Self::mark) if that has changed any row.
-    pub fn marked<T>(&mut self, call: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let changes = self.tables.0.total_changes();
-        let answer = call(self)?;
-        if self.tables.0.total_changes() > changes {
-            self.mark()?;
-        }
-        Ok(answer)
-    }
 }

@@ -30,6 +30,22 @@ impl Book {
         self.tables.add_refusal(transfer.0, refusal)?;
         self.make(&Movement::Refusal { transfer, refusal })
     }
+
+    /// Adds a [mark](crate::basis). It has the form of a refusal, which every reader of the journal
+    /// passes over. Its id is random, so a journal that has it also has all changes before it.
+    pub fn mark(&mut self) -> Result<()> {
+        self.record_refusal(TransferId(rand::random()), Refusal::NoAmount)
+    }
+
+    /// Runs `call`, and adds a [mark](Self::mark) if that has changed any row.
+    pub fn marked<T>(&mut self, call: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let changes = self.tables.0.total_changes();
+        let answer = call(self)?;
+        if self.tables.0.total_changes() > changes {
+            self.mark()?;
+        }
+        Ok(answer)
+    }
 }
 
 impl Tables {
