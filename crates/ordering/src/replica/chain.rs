@@ -122,21 +122,27 @@ impl Chain {
         }
     }
 
-    /// Takes the newest final digest, whose block `is_known` if it is here or committed.
-    pub fn finalize(&mut self, digest: Digest, finalization: Vec<u8>, is_known: bool) {
-        if is_known {
-            if let Some(block) = self.get(&digest) {
-                self.certify(block.cut.clone(), finalization);
-            }
-            // It leads back to all earlier ones that we still need.
-            self.unknown_finals.clear();
-            self.mark_final(digest);
-        } else if self.unknown_finals.iter().all(|(unknown, _)| *unknown != digest) {
+    /// Takes a final digest whose block is here or committed.
+    pub fn finalize(&mut self, digest: Digest, finalization: Vec<u8>) {
+        if let Some(block) = self.get(&digest) {
+            self.certify(block.cut.clone(), finalization);
+        }
+        self.mark_final(digest);
+    }
+
+    /// Takes the newest final digest, whose block we lack.
+    pub fn finalize_unknown(&mut self, digest: Digest, finalization: Vec<u8>) {
+        if self.unknown_finals.iter().all(|(unknown, _)| *unknown != digest) {
             self.unknown_finals.push_back((digest, finalization));
             if self.unknown_finals.len() > FINAL_DIGESTS_MAX {
                 self.unknown_finals.pop_front();
             }
         }
+    }
+
+    /// Only a later final block makes them needless.
+    pub fn forget_unknown_finals(&mut self) {
+        self.unknown_finals.clear();
     }
 
     /// Keeps a block's finalization, unless a higher one is known.

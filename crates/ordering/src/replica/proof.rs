@@ -24,19 +24,29 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
 
     /// Takes a verified finalization of a block. Each is at least as high as the one before.
     pub fn finalize(&mut self, digest: Digest, finalization: Vec<u8>) {
+        if self.is_committed(&digest) || self.chain.get(&digest).is_some() {
+            // It leads back to all earlier ones that we still need.
+            self.chain.forget_unknown_finals();
+            self.finalize_known(digest, finalization);
+        } else {
+            self.chain.finalize_unknown(digest, finalization);
+        }
+    }
+
+    /// Takes a verified certificate, whatever its height. A later block that we lack stays wanted,
+    /// since its finalization may never come again.
+    pub fn finalize_block(&mut self, FinalBlock { cut, finalization, .. }: &FinalBlock) {
+        self.chain.add(self.roster.me, cut.clone(), true);
+        self.finalize_known(cut.digest(), finalization.clone());
+    }
+
+    fn finalize_known(&mut self, digest: Digest, finalization: Vec<u8>) {
         if let Some(cut) = self.archive.cut(&digest) {
             // A log of an earlier release has commits and no certificates.
             self.chain.certify(cut.clone(), finalization.clone());
             self.log_proof(cut.height);
         }
-        let is_known = self.is_committed(&digest) || self.chain.get(&digest).is_some();
-        self.chain.finalize(digest, finalization, is_known);
-    }
-
-    /// Takes a verified certificate, whatever its height.
-    pub fn finalize_block(&mut self, FinalBlock { cut, finalization, .. }: &FinalBlock) {
-        self.chain.add(self.roster.me, cut.clone(), true);
-        self.finalize(cut.digest(), finalization.clone());
+        self.chain.finalize(digest, finalization);
     }
 
     /// Logs a commit, together with a certificate at or above it.

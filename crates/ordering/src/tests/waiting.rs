@@ -57,3 +57,28 @@ fn a_certificate_alone_has_waiting_guardians_deliver_its_block_and_they_sign_not
         });
     }
 }
+
+/// Their journals alone know that the newest block is final, and no engine runs to say so again.
+#[test]
+fn an_older_certificate_does_not_make_waiting_guardians_with_rotten_logs_forget_the_newest() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        let older = world.memory(0).status.unwrap().proof.unwrap();
+        world.wait(500).await;
+        world.settle(2, &[]).await;
+        world.wait(1000).await;
+        let height = world.height();
+        assert!(height > older.height());
+        for node in 0..4 {
+            world.nodes[node].disk.write_back();
+            world.cut_power(node);
+            let disk = &world.nodes[node].disk;
+            disk.flip("ordering-log", &disk.files("ordering-log")[0].0, 30);
+            let mut memory = world.nodes[node].memory.lock();
+            (memory.seen_height, memory.waits_with) = (0, Some(older.clone()));
+        }
+        world.start_all();
+        let have_it = |it: &World| (0..4).all(|node| it.memory(node).height == height);
+        world.wait_until(20, "all have the newest block", have_it).await;
+    });
+}
