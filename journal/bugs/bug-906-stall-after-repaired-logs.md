@@ -26,7 +26,7 @@ It costs one walk over the blocks that are not yet judged for each awaited block
 
 ## The second cause
 
-With that fix, the script that first showed the bug on seven damaged logs still stalled three times, in rounds 31, 44 and 48, at a load average of about 150. A restart ended those stalls.
+With that fix, the script that first showed the bug on seven damaged logs still stalled in each of four runs, in rounds 31 to 61, at a load average of about 150. A restart ended those stalls.
 In both whose logs we kept, four or five guardians waited for the one block that their run files named, and all had stopped one block short of it. So no term ended, as in the probe's first report.
 
 A guardian's journal of votes says that the newest block is final, and it begins to fetch that. The freshness check then hands ordering the highest certificate in the reserve's rows, which is one block older.
