@@ -325,9 +325,11 @@ function uncollected(explanation: string): Story {
 function principalOf(operation: Operation): bigint {
   const { kind, status, amount, lost, known = 0n, notes, problem } = operation;
   const isToken = kind === "receive" || kind === "receiveLocked" || kind === "restore";
+  // Their money is at the reserve, and never in the balance.
+  if (kind === "faucet" || kind === "transfer") return 0n;
   if (problem) return (isToken ? amount - known : 0n) - lost - paidOut(operation) - worth(notes);
   if (status === "offered") return -known;
   if (status === "takenBack") return -lost - cashedOut(operation);
   if (isToken || kind === "deposit") return amount - known - lost - cashedOut(operation);
-  return kind === "faucet" || kind === "transfer" || kind === "change" ? 0n : known - amount;
+  return kind === "change" ? 0n : known - amount;
 }

@@ -76,6 +76,12 @@ export const PASTED_CHARACTERS_MAX = 2 ** 21;
 export const STORAGE_OPEN_MS_MAX = 10_000;
 /** How long a call waits for its turn at a store that another tab or process holds. */
 export const STORAGE_TURN_MS_MAX = 10_000;
+/** With one more, a read is still within the 4 KiB that a gateway's rate limit counts as one call. */
+export const SEARCH_PAGE_ITEMS = 125;
+/** A search writes its answers down after so many calls. */
+export const SEARCH_UNSAVED_CALLS_MAX = 64;
+/** The cash-out addresses whose payees the wallet remembers. */
+export const CASH_OUTS_MAX = 100;
 export const READS_AT_ONCE_MAX = 12;
 export const COLLECTIONS_AT_ONCE_MAX = 32;
 /** Of those that wait for the same party. */

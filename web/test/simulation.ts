@@ -150,8 +150,8 @@ export class Device {
 const rejections = new WeakSet<Uint8Array>();
 
 /** What a network answers to have a gateway reject the call. */
-export function rejection(code: number): Uint8Array {
-  const answer = new TextEncoder().encode(JSON.stringify({ code }));
+export function rejection(code: number, retryAfterMs?: number): Uint8Array {
+  const answer = new TextEncoder().encode(JSON.stringify({ code, retry_after_ms: retryAfterMs }));
   rejections.add(answer);
   return answer;
 }

@@ -29,7 +29,7 @@ import { ask, utf8, type Call, type Connection, type Fetch } from "./http.ts";
 import { checkUrl } from "./routes.ts";
 
 /** Turns blind signatures into notes, or throws. A gateway that sends bad ones is passed over. */
-type Open<Notes> = (blindSignatures: Hex[]) => Promise<Notes>;
+export type Open<Notes> = (blindSignatures: Hex[]) => Promise<Notes>;
 
 export interface Accepted<Notes> {
   receipt: Receipt;
@@ -356,7 +356,7 @@ function attestation({ transfer }: Deposit) {
   return { path: "/attest-deposit", body: bytes32.write(transfer) };
 }
 
-function pagesOf(keys: Hex[], size: number): Hex[][] {
+export function pagesOf(keys: Hex[], size: number): Hex[][] {
   const length = Math.ceil(keys.length / size);
   return Array.from({ length }, (_, page) => keys.slice(page * size, (page + 1) * size));
 }

@@ -4,6 +4,7 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { believe, Code, Delay, Problem, type DelayCode } from "../errors.ts";
 import { ANSWER_BYTES_MAX, NEXT_GATEWAY_AFTER_MS, RETRY_MS_MAX, RETRY_MS_MIN } from "../limits.ts";
 import { PROBE_AFTER_MS, PROBE_HEAD_START_MS } from "../limits.ts";
+import type { Pace } from "./pace.ts";
 import { whyBlocked } from "./routes.ts";
 
 export interface Connection {
@@ -14,6 +15,8 @@ export interface Connection {
   patienceMs: number;
   /** Every URL is asked within this long, for a caller that will not wait out its patience. */
   allAskedWithinMs?: number;
+  /** Its questions belong to one long task, and wait for each other. */
+  pace?: Pace;
   /** True if there is certainly no network, so that nobody waits to learn it. */
   isOffline(): boolean;
 }
@@ -48,7 +51,17 @@ type Page = Pick<Call<unknown>, "party" | "path" | "body" | "mayBeAbsent">;
  * A lie can be slow to see through, and holds the processor meanwhile. That time is not taken from the
  * others' patience, and the liar pauses for so long that all lies together leave them half of it.
  */
-export async function ask<T>(connection: Connection, urls: string[], call: Call<T>): Promise<T> {
+export function ask<T>(connection: Connection, urls: string[], call: Call<T>): Promise<T> {
+  const question = (onBusy?: () => void) => askOnce(connection, urls, call, onBusy);
+  return connection.pace?.ask(question) ?? question();
+}
+
+async function askOnce<T>(
+  connection: Connection,
+  urls: string[],
+  call: Call<T>,
+  onBusy?: () => void,
+): Promise<T> {
   const end = new AbortController();
   const { signal } = end;
   let owedMs = 0;
@@ -72,12 +85,12 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
   );
 
   const pursue = async (url: string, onFailure: () => void) => {
+    let first: Uint8Array | undefined;
     for (let pauseMs = RETRY_MS_MIN; !signal.aborted && !connection.isOffline();) {
       let [heldMs, isDoubted] = [0, false];
       try {
         const isRetry = tries++ > 0;
-        const first =
-          call.before && (await fetchOnce(connection, url, call.before, isRetry, signal));
+        first ??= call.before && (await fetchOnce(connection, url, call.before, isRetry, signal));
         const bytes = await fetchOnce(connection, url, call, isRetry, signal);
         answered.add(url);
         silent.delete(url);
@@ -91,8 +104,12 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
         return answer;
       } catch (error) {
         // All gateways lead to the same mint, so one's overload holds for the others.
-        if (error instanceof Rejected && error.retryAfterMs !== undefined)
+        if (error instanceof Rejected && error.retryAfterMs !== undefined) {
           quietUntil = performance.now() + jitter(error.retryAfterMs);
+          onBusy?.();
+        }
+        // A rate limit may never let two calls in a row through, so the first one's answer outlasts that.
+        else first = undefined;
         const delay = call.delays?.find((code) => error instanceof Rejected && error.code === code);
         if (delay) delayed.set(url, delay);
         // One gateway's word for that may be a lie, so it takes all to end the wait.

@@ -61,13 +61,13 @@ export const Paid = struct({ mint: bytes32, requests: list(bytes32) });
 const line = where(string, (text) => !/\p{Cc}/u.test(text));
 const BankAccount = struct({ iban: line, name: line });
 export type BankAccount = Value<typeof BankAccount>;
-const Enrolment = struct({
+export const Enrolment = struct({
   reserve: bytes32,
   member: bytes32,
   nonce: bytes32,
   payee: option(struct({ iban: string, name: string })),
 });
-const Enrolled = struct({
+export const Enrolled = struct({
   enrolment: bytes32,
   reference: line,
   counter: bytes32,

@@ -352,12 +352,16 @@ export function isPayment({ kind }: Operation): boolean {
   return kind === "redeem" || kind === "lock";
 }
 
-/** What its accepted requests have told the reserve to pay. */
-export function paidOut({ receipts }: Pick<Line, "receipts">): bigint {
-  return receipts.reduce((sum, { fact }) => sum + (fact.payout?.amount ?? 0n), 0n);
+/** What it has had the reserve pay: by its accepted requests, or by the moves of a transfer that has ended. */
+export function paidOut(operation: Pick<Line, "receipts"> | Operation): bigint {
+  const paid =
+    "kind" in operation && operation.kind === "transfer" && operation.status !== "pending"
+      ? operation.moves
+      : operation.receipts.flatMap(({ fact }) => fact.payout ?? []);
+  return paid.reduce((sum, { amount }) => sum + amount, 0n);
 }
 
 /** What went to an account of the member's at the reserve, because it could not become new notes. */
 export function cashedOut(operation: Operation): bigint {
-  return operation.kind === "redeem" ? 0n : paidOut(operation);
+  return operation.kind === "redeem" || operation.kind === "transfer" ? 0n : paidOut(operation);
 }

@@ -1,4 +1,4 @@
-import { Code, Problem } from "../errors.ts";
+import { Code, ignoreSilence, Problem } from "../errors.ts";
 import { RECENT_OPERATIONS } from "../limits.ts";
 import type { BankAccount, Terms as ReserveTerms } from "../net/reserve.ts";
 import { whyBlocked } from "../net/routes.ts";
@@ -15,7 +15,7 @@ import {
   tooLittleAtReserve,
 } from "./operations/accounts.ts";
 import type { Holding } from "./operations/accounts.ts";
-import { enrol, type Enrolment } from "./operations/bank.ts";
+import { checkCashOuts, enrol, type Enrolment } from "./operations/bank.ts";
 import { AlreadyPaid, openRequest, paymentFor } from "./operations/pay.ts";
 import { Till, type OpenRequest, type Wish } from "./operations/requests.ts";
 import { backupOf, type Backup } from "./backup.ts";
@@ -300,18 +300,16 @@ export class Wallet {
   }
 
   /** What `transfer` would pay now, and what the reserve would take on top. */
-  async quoteTransfer(to: string, amount?: bigint): Promise<Omit<TransferPlan, "moves">> {
-    const { moves: _, ...quote } = await this.#planTransfer(to, amount);
+  async quoteTransfer(to: string, amount?: bigint): Promise<Omit<TransferPlan, "start">> {
+    const { start: _, ...quote } = await this.#planTransfer(to, amount);
     return quote;
   }
 
   /** Pays from the member's accounts at the reserve to the account `to`: the amount, or else all that they hold. */
   async transfer(to: string, amount?: bigint, signal?: AbortSignal): Promise<Started> {
-    const { moves, amount: sum } = await this.#planTransfer(to, amount);
-    return this.#run(
-      (it) => begin(it, { kind: "transfer", ...at("transferring"), amount: sum, moves }),
-      signal,
-    );
+    const { start } = await this.#planTransfer(to, amount);
+    const begun = await this.#runner.update((purse) => (signal?.throwIfAborted(), start(purse)));
+    return begun ? this.finish(begun) : this.transfer(to, amount, signal);
   }
 
   /** Turns money at the reserve into notes. */
@@ -489,6 +487,7 @@ export class Wallet {
   /**
    * Drops what a restore has moved to another device. `resume` does so too, but not at every call. Only this
    * also looks for an exact copy, and asks about the notes of a token that an overdrawn mint did not reissue.
+   * It enrols the payee of a cash-out again, while the money waits at the reserve.
    */
   async checkOvertaken(): Promise<void> {
     await this.#upkeep.catchUp();
@@ -496,6 +495,7 @@ export class Wallet {
     const exposed = (await this.#look(gather)).notes.filter(({ isExposed }) => isExposed);
     if (exposed.length > 0) await dropSpent(this.#context, exposed);
     await this.#upkeep.survey();
+    await checkCashOuts(this.#context).catch(ignoreSilence);
   }
 
   /**

@@ -33,15 +33,19 @@ export interface Funding {
   fees: bigint;
 }
 
-/** Keeps the account of an accepted request's payout, if it is one of the member's own. */
-export function rememberAccount(
+/** Keeps the accounts of accepted requests' payouts, as far as they are the member's own. */
+export function rememberAccounts(
   secrets: Secrets,
   { accounts }: Purse,
-  { payout, inputsDigest }: Pick<Outline, "payout" | "inputsDigest">,
+  requests: Pick<Outline, "payout" | "inputsDigest">[],
 ): void {
-  if (!payout || accounts.some(({ account }) => account === payout.account)) return;
-  if (payout.account === publicKey(secrets.payout(inputsDigest)))
+  const known = new Set(accounts.map(({ account }) => account));
+  for (const { payout, inputsDigest } of requests) {
+    if (!payout || known.has(payout.account)) continue;
+    if (payout.account !== publicKey(secrets.payout(inputsDigest))) continue;
+    known.add(payout.account);
     accounts.push({ account: payout.account, inputsDigest });
+  }
 }
 
 /** The standing account, and then the payout accounts. */
@@ -112,14 +116,21 @@ function transfersOf({ moves = [], transfer }: Operation): Transfer[] {
   return transfer ? [...moves, transfer] : moves;
 }
 
-function drawnFrom(account: Hex, transfers: Transfer[], fee: bigint): bigint {
+/** The transfers of the operations that have begun since the purse was as `before`. One that failed may have made its moves. */
+export function transfersSince(purse: Purse, before: Purse): Transfer[] {
+  return operationsBetween(purse, nextNumber(before)).flatMap((it) =>
+    it.status === "failed" ? (it.moves ?? []) : transfersOf(it),
+  );
+}
+
+export function drawnFrom(account: Hex, transfers: Transfer[], fee: bigint): bigint {
   return transfers
     .filter(({ from }) => from === account)
     .reduce((sum, { amount }) => sum + amount + fee, 0n);
 }
 
 /**
- * Plans a deposit, and returns the write that begins it. That begins nothing if another deposit may have taken
+ * Plans a deposit, and returns the write that begins it. That begins nothing if another call may have taken
  * the money meanwhile. So the store puts the plans of all tabs in one order.
  */
 export async function prepareDeposit(
@@ -139,9 +150,7 @@ export async function prepareDeposit(
       return begin(purse, { ...deposit, status: "failed", problem: { code, message } });
     }
     const { moves, fee, spare } = funding;
-    const meanwhile = operationsBetween(purse, nextNumber(before))
-      .filter(({ status }) => status !== "failed")
-      .flatMap(transfersOf);
+    const meanwhile = transfersSince(purse, before);
     const isGathered = moves.length > 0;
     if (isGathered ? meanwhile.length > 0 : drawnFrom(from, meanwhile, fee) > spare)
       return undefined;

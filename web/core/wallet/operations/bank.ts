@@ -2,11 +2,13 @@
 
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { Code, Problem } from "../../errors.ts";
+import { CASH_OUTS_MAX } from "../../limits.ts";
 import type { BankAccount } from "../../net/reserve.ts";
 import type { Hex } from "../../protocol/borsh.ts";
 import { AccountText } from "../../protocol/text.ts";
 import type { Unit } from "../../protocol/unit.ts";
 import type { Context } from "../context.ts";
+import type { Purse } from "../store/purse.ts";
 
 export interface Enrolment {
   /** What the member writes on a transfer, or tells a teller. It never changes. */
@@ -34,8 +36,41 @@ export async function enrol(context: Context, typed?: BankAccount): Promise<Enro
   const answer = await context.reserve.enrol(context.secrets.account(), payee);
   const { reference, bank, counter, step, cash_out, objection } = answer;
   if (payee && !cash_out) throw refuse(objection ?? "");
-  const cashOut = AccountText.format(cash_out?.account ?? counter);
+  const account = cash_out?.account ?? counter;
+  if (!cashOutAt(await context.store.read(), account))
+    await context.store.update((purse) => {
+      purse.cashOuts = [...(purse.cashOuts ?? []), { account, payee }].slice(-CASH_OUTS_MAX);
+    });
+  const cashOut = AccountText.format(account);
   return { reference, bank: bank ?? undefined, cashOut, payee: cash_out?.payee, step };
+}
+
+/**
+ * The last step of a payment to `account`, if that is one of the member's cash-out addresses. A reserve that is
+ * restored may have lost the enrolment, and then does not know whom to pay.
+ */
+export async function enrolAgain(
+  { store, reserve, secrets }: Context,
+  account: Hex | null,
+): Promise<(purse: Purse) => void> {
+  const known = cashOutAt(await store.read(), account);
+  if (known) await reserve.enrol(secrets.account(), known.payee);
+  return (purse) => void Object.assign(cashOutAt(purse, account) ?? {}, { isWaiting: true });
+}
+
+/** Enrols each payee again whose money is still waiting at the reserve. */
+export async function checkCashOuts(context: Context): Promise<void> {
+  const { store, reserve } = context;
+  const { cashOuts = [] } = await store.read();
+  for (const { account } of cashOuts.filter(({ isWaiting }) => isWaiting)) {
+    const [held] = await reserve.impatient.balances([account]);
+    if (held! > 0n) await enrolAgain({ ...context, reserve: reserve.impatient }, account);
+    else await store.update((purse) => delete cashOutAt(purse, account)?.isWaiting);
+  }
+}
+
+function cashOutAt({ cashOuts }: Purse, account: Hex | null) {
+  return cashOuts?.find((it) => it.account === account);
 }
 
 /** How the money in an account leaves the reserve, if that is a cash-out address. */

@@ -15,7 +15,7 @@ import type { Hex } from "../../protocol/borsh.ts";
 import { worth } from "../../protocol/notes.ts";
 import { inputsDigest, requestId, worthOf, type Request } from "../../protocol/request.ts";
 import { publicKey } from "../../protocol/signing.ts";
-import { makeMoves, makeTransfer, rememberAccount } from "./accounts.ts";
+import { makeMoves, makeTransfer, rememberAccounts } from "./accounts.ts";
 import { findPayment, proofOfLock } from "./pay.ts";
 import { upTo } from "../plan/change.ts";
 import { cashCheque, chequeSpent, signCheque } from "./cheques.ts";
@@ -234,7 +234,7 @@ function accepted(
     noticeLoss(purse, receipt.fact.position);
     if (counter !== undefined) markFiled(purse, counter);
     if (inputs.kind === "restoring") purse.notices.own.push(secrets.noticeId(counter!));
-    rememberAccount(secrets, purse, { payout, inputsDigest: inputsDigest(inputs) });
+    rememberAccounts(secrets, purse, [{ payout, inputsDigest: inputsDigest(inputs) }]);
     operation.fee += (isCut ? amount : worthOf(inputs)) - worth(notes) - (payout?.amount ?? 0n);
     operation.receipts.push(receipt);
     if (operation.kind === "redeem") (operation.unpaid ??= {})[receipt.fact.id] = request;

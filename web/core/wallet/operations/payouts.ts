@@ -4,6 +4,7 @@ import { believe, Code } from "../../errors.ts";
 import { ACCEPTED_LOSS_POSITIONS } from "../../limits.ts";
 import { notesIn } from "../../protocol/request.ts";
 import type { Context } from "../context.ts";
+import { enrolAgain } from "./bank.ts";
 import { fail } from "./endings.ts";
 import { moveTo, paidOut, type Operation } from "../operation.ts";
 import { markSeen } from "../store/past.ts";
@@ -12,9 +13,10 @@ import { namesLostKeyset } from "./void-notes.ts";
 
 /** The reserve pays no request that the mint has given up in a loss. That very request is then made again. */
 export async function deliver(
-  { reserve, gateways, mint, store }: Context,
-  { receipts, unpaid }: Operation,
+  context: Context,
+  { receipts, unpaid, payout }: Operation,
 ): Promise<Consequence> {
+  const { reserve, gateways, mint, store } = context;
   const { losses = 0 } = await store.read();
   for (const [part, receipt] of receipts.entries()) {
     const { id, position } = receipt.fact;
@@ -43,7 +45,9 @@ export async function deliver(
       fail(purse, it, outcome.conflict, GIVEN_UP);
     };
   }
-  return (_, it) => {
+  const markWaiting = await enrolAgain(context, payout!.account);
+  return (purse, it) => {
+    markWaiting(purse);
     delete it.unpaid;
     moveTo(it, { status: "done" });
   };

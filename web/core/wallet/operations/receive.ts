@@ -5,6 +5,8 @@ import type { Federation } from "../../protocol/federation.ts";
 import { worth } from "../../protocol/notes.ts";
 import { tokenId } from "../../protocol/payments.ts";
 import { moveTo, type Operation, type OperationOf } from "../operation.ts";
+import { fewest } from "../plan/change.ts";
+import { coins } from "../plan/choose.ts";
 import { keptRequests, NAME, operationAt, operationsNamed, unseen } from "../store/past.ts";
 import { admit, at, begin, type Held, type Purse } from "../store/purse.ts";
 import { quoteReissue, quoteToken } from "./quotes.ts";
@@ -95,7 +97,11 @@ export function beginReturning(purse: Purse, operation: Operation, mint: Federat
   const isOpen = isUndelivered && (!refusal || !!cheque);
   const unanswered = isOpen ? { token: token!, tokenId: tokenId(notes) } : undefined;
   moveTo(operation, { ...at("returning"), unanswered });
-  operation.feeQuoted = quoteReissue(notes, purse, mint.noteFee).fee + operation.fee;
+  // After a shop's refusal the member has agreed to no more than the payment's fee, which buys the fewest notes.
+  const fee = refusal
+    ? worth(notes) - worth(coins(fewest(worth(notes), mint.noteFee)))
+    : quoteReissue(notes, purse, mint.noteFee).fee;
+  operation.feeQuoted = fee + operation.fee;
   return operation;
 }
 

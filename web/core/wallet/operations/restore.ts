@@ -6,11 +6,12 @@ import { worth } from "../../protocol/notes.ts";
 import { tokenId } from "../../protocol/payments.ts";
 import { inputsDigest } from "../../protocol/request.ts";
 import { publicKey } from "../../protocol/signing.ts";
-import { accountsOf, rememberAccount } from "./accounts.ts";
+import { accountsOf, rememberAccounts } from "./accounts.ts";
 import type { Context } from "../context.ts";
 import { drawSeries, seriesOf } from "./counters.ts";
 import { isInFlight } from "./draft.ts";
 import { follow } from "./amendments.ts";
+import { dropFindings, paced, searching } from "./findings.ts";
 import { findGivenUp } from "./given-up.ts";
 import { bodyIn, nonceIn } from "./pointers.ts";
 import { beginSearch, bySerial, makeOffer, openRestore, spendOnFee } from "./offers.ts";
@@ -45,10 +46,14 @@ export function beginRestore(purse: Purse, { payees, feeMax }: Search): Operatio
 
 /** Gives the restore the notes that it must reissue. Locked tokens come back as unclaimed payments. */
 export async function findNotes(context: Context, search: Search): Promise<Consequence> {
-  const { store, gateways, mint, secrets } = context;
   // Later, the notices of earlier restores would look like news.
   await readNotices(context);
   await follow(context);
+  return searching(context, (it) => readPast(it, search));
+}
+
+async function readPast(context: Context, search: Search): Promise<Consequence> {
+  const { store, gateways, mint, secrets } = context;
   const [filed, spent, memos] = [[] as Filed[], new Set<Hex>(), new Map<Hex, Hex>()];
   // A lost device's request may be ordered between the two reads. Its inputs then show as spent, and
   // only a second look finds its record, by guardians that have come as far.
@@ -78,7 +83,7 @@ export async function findNotes(context: Context, search: Search): Promise<Conse
     Object.assign(purse, drawSeries(new Set(counters.map(seriesOf))));
     // Words that were typed in and have a past were read from a true backup.
     purse.isBackedUp ||= restore.number === 0 && filed.length > 0;
-    for (const record of filed) rememberAccount(secrets, purse, record);
+    rememberAccounts(secrets, purse, filed);
     rememberSales(context, purse, memos);
     const news = unawaited(context, purse, found);
 
@@ -109,6 +114,7 @@ export async function findNotes(context: Context, search: Search): Promise<Conse
         purse,
         locks.map((notes) => tokenId(notes)),
       );
+      dropFindings(purse);
       delete purse.isUpgraded;
       delete purse.mayLackLocks;
     }
@@ -182,7 +188,8 @@ export function listLocks(context: Context, purse: Purse, found: Found[]): void 
  * Lists the locks that an earlier release's restore may have left out. No request's tag shows them.
  * It shows the member's past, so only the payment of a request may call it.
  */
-export async function listEarlierLocks(context: Context): Promise<void> {
+export async function listEarlierLocks(usual: Context): Promise<void> {
+  const context = paced(usual);
   const { store, secrets } = context;
   const { mustListLocks, nextCounter } = await store.read();
   if (!mustListLocks) return;
@@ -203,7 +210,8 @@ export async function listEarlierLocks(context: Context): Promise<void> {
 }
 
 /** Leaves the deposits that were never claimed as pending operations. Only this needs the reserve. */
-export async function findDeposits(context: Context, claimed: Hex[]): Promise<Consequence> {
+export async function findDeposits(usual: Context, claimed: Hex[]): Promise<Consequence> {
+  const context = paced(usual);
   const { store, secrets, reserve } = context;
   const before = await store.read();
   const transfers = await reserve.transfersFrom(accountsOf(secrets, before));
@@ -225,13 +233,14 @@ export async function findDeposits(context: Context, claimed: Hex[]): Promise<Co
 }
 
 /** Remembers the payout accounts of all devices with these words. Returns how many are new. */
-export async function findAccounts(context: Context): Promise<number> {
+export async function findAccounts(usual: Context): Promise<number> {
+  const context = paced(usual);
   const inSeries = await findRecords(context, [], 0n);
   const pointed = await findPointed(context, await memosOf(context, inSeries), [], 0n);
   const filed = [...inSeries, ...pointed];
   return context.store.update((purse) => {
     const before = purse.accounts.length;
-    for (const record of filed) rememberAccount(context.secrets, purse, record);
+    rememberAccounts(context.secrets, purse, filed);
     return purse.accounts.length - before;
   });
 }
@@ -240,7 +249,7 @@ export async function findAccounts(context: Context): Promise<number> {
 export async function hasPast(context: Context): Promise<boolean> {
   const standing = [publicKey(context.secrets.account())];
   return (
-    (await findRecords(context, [], 0n)).length > 0 ||
+    (await findRecords(paced(context), [], 0n)).length > 0 ||
     (await rootsIn(context, 0)).length > 0 ||
     (await context.reserve.balances(standing))[0]! > 0n ||
     (await context.reserve.transfersFrom(standing)).length > 0

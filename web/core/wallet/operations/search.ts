@@ -162,9 +162,10 @@ export async function findPointed(
 async function withSerials({ secrets, crew }: Context, records: Recorded[]): Promise<Filed[]> {
   const seeds = records.flatMap((record) => seedsOf(secrets, record));
   const serials = await inParts(crew, seeds, PART_KEYS_MIN, (part) => crew.run("serialsOf", part));
+  let end = 0;
   return records.map((record) => ({
     ...record,
-    serials: serials.splice(0, record.denominations.length),
+    serials: serials.slice(end, (end += record.denominations.length)),
   }));
 }
 
@@ -205,38 +206,73 @@ export async function collectAll(
   payees: (Payee | undefined)[],
   isWanted: (serial: Hex) => boolean,
 ): Promise<Found[]> {
-  const found = await atOnce(COLLECTIONS_AT_ONCE_MAX, records, async (record) => {
-    const { fixed, tag } = record;
-    if (fixed) return collect(context, record, [fixed.lock?.payee], { isWanted });
+  const candidates = records.map((record) => {
+    if (record.fixed) return { record, payees: [record.fixed.lock?.payee] };
     // A pointer has the same memo as a lock.
-    const named = bodyIn(context.secrets, memos.get(tag));
-    const it = await collect(context, record, named ? [named, undefined] : payees, { isWanted });
-    if (!it) return { kind: "untraced", record } as const;
-    return it.kind === "locked" ? { ...it, lacksMemo: !memos.has(tag) } : it;
+    const named = bodyIn(context.secrets, memos.get(record.tag));
+    return { record, payees: named ? [named, undefined] : payees };
   });
-  return found.filter((it) => it !== undefined);
+  const found = await collectEach(context, candidates, { isWanted });
+  return records.flatMap((record, i): Found | [] => {
+    const it = found[i];
+    if (record.fixed) return it ?? [];
+    if (!it) return { kind: "untraced", record };
+    return it.kind === "locked" ? { ...it, lacksMemo: !memos.has(record.tag) } : it;
+  });
 }
 
-/** Rebuilds the record's outputs for each of the payees in turn, until they give its id. */
+/** A record, and the payees to which it may have locked its outputs. */
+export interface Candidate {
+  record: Recorded;
+  payees: (Payee | undefined)[];
+}
+
+interface Wishes {
+  isWanted?: (serial: Hex) => boolean;
+  evenIfClaimed?: boolean;
+}
+
+/** `collectEach` for one. */
 export async function collect(
   context: Context,
   record: Recorded,
   payees: (Payee | undefined)[],
-  { isWanted, evenIfClaimed }: { isWanted?: (serial: Hex) => boolean; evenIfClaimed?: boolean },
+  wishes: Wishes,
 ): Promise<Found | undefined> {
+  return (await collectEach(context, [{ record, payees }], wishes))[0];
+}
+
+/** What each record's outputs are, unless none of its payees gives its id. It asks about all locks together. */
+export async function collectEach(
+  context: Context,
+  candidates: Candidate[],
+  { isWanted, evenIfClaimed }: Wishes = {},
+): Promise<(Found | undefined)[]> {
   const { gateways, mint } = context;
-  for (const payee of payees) {
-    const outputs = await Outputs.of(context, record, payee);
-    if (requestId(mint.id, outputs.summary) !== record.id) continue;
-    await followUntil(context, () => mint.keysets.has(record.keyset));
+  const rebuilt = await atOnce(COLLECTIONS_AT_ONCE_MAX, candidates, (it) => rebuild(context, it));
+  const largest = rebuilt.flatMap((it) => (it?.payee ? it.outputs.serials.slice(-1) : []));
+  const claimed = await gateways.spent(evenIfClaimed ? [] : largest);
+  return atOnce(COLLECTIONS_AT_ONCE_MAX, rebuilt, async (it): Promise<Found | undefined> => {
+    if (!it) return undefined;
+    const { record, payee, outputs } = it;
     const lock = payee && ({ kind: "locked", record, payee } as const);
-    const largest = outputs.serials.slice(-1);
-    if (lock && !evenIfClaimed && (await gateways.spent(largest)).size > 0) return lock;
+    if (lock && claimed.has(outputs.serials.at(-1)!)) return lock;
     if (!lock && isWanted && !outputs.serials.some(isWanted))
       return { kind: "own", record, notes: [] };
     const open = (signatures: Hex[]) => outputs.open(mint, signatures, lock ? undefined : isWanted);
     const { notes } = await gateways.collect(outputs.summary, open);
     return lock ? { ...lock, notes } : { kind: "own", record, notes };
+  });
+}
+
+/** Rebuilds the record's outputs for each of the payees in turn, until they give its id. */
+async function rebuild(context: Context, { record, payees }: Candidate) {
+  const { mint } = context;
+  for (const payee of payees) {
+    const outputs = await Outputs.of(context, record, payee);
+    if (requestId(mint.id, outputs.summary) !== record.id) continue;
+    await followUntil(context, () => mint.keysets.has(record.keyset));
+    return { record, payee, outputs };
   }
   return undefined;
 }

@@ -9,10 +9,9 @@ import { agreedRoot, tagSecretOf } from "../../protocol/fixed-tags.ts";
 import type { Payee } from "../../protocol/locks.ts";
 import type { Context } from "../context.ts";
 import { lastFiled } from "./counters.ts";
-import { lockUnder } from "./fixed-records.ts";
 import { bodyIn } from "./pointers.ts";
 import type { Held, Purse } from "../store/purse.ts";
-import { memosOf, recorded, tagsOf, type Recorded } from "./search.ts";
+import { collectEach, memosOf, recorded, tagsOf, type Recorded } from "./search.ts";
 import { Secrets, SLOT_DIGITS } from "../seed.ts";
 import { spendable } from "./tokens.ts";
 
@@ -66,11 +65,14 @@ export async function findInSlots(context: Context, filed: Recorded[]): Promise<
   );
   const since = all.reduce((last, { position }) => (position > last ? position : last), 0n);
   const records = await gateways.records(tags, since);
-  const notes = await atOnce(COLLECTIONS_AT_ONCE_MAX, [...all.entries()], async ([i, lock]) => {
-    const found = records[i] && (await lockUnder(context, lock, tags[i]!, records[i]));
-    return spendable(secrets, lock.payee, found?.notes ?? []);
+  const candidates = all.flatMap((lock, i) => {
+    const [tag, record] = [tags[i]!, records[i]];
+    if (!record) return [];
+    return { record: { ...recorded(tag, record), fixed: { tag, lock } }, payees: [lock.payee] };
   });
-  return notes.filter((it) => it.length > 0);
+  return (await collectEach(context, candidates)).flatMap((it) =>
+    it?.kind === "locked" && it.notes?.length ? [spendable(secrets, it.payee, it.notes)] : [],
+  );
 }
 
 /** What the memos in a block's slots lead to. Any payer can have made one up. */

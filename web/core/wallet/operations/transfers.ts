@@ -4,16 +4,22 @@ import { Code, Problem } from "../../errors.ts";
 import type { Transfer } from "../../net/reserve.ts";
 import { random32, type Hex } from "../../protocol/borsh.ts";
 import { accountsOf, holdingsLeft, makeTransfer, tooLittleAtReserve } from "./accounts.ts";
+import { drawnFrom, transfersSince, type Holding } from "./accounts.ts";
+import { enrolAgain } from "./bank.ts";
 import type { Context } from "../context.ts";
-import { moveTo, type Operation } from "../operation.ts";
-import { figure, type Purse } from "../store/purse.ts";
+import { moveTo, paidOut, type Operation } from "../operation.ts";
+import { at, begin, figure, type Purse } from "../store/purse.ts";
 import type { Consequence } from "./finish.ts";
 
 export interface TransferPlan {
   amount: bigint;
   /** What the reserve takes on top. */
   reserveFee: bigint;
-  moves: Transfer[];
+  /**
+   * The write that begins it. That begins nothing if another call may have taken the money since the plan was made.
+   * So the store puts the plans of all tabs in one order.
+   */
+  start: (purse: Purse) => Operation | undefined;
 }
 
 /** One transfer from each account that it needs, the fullest first. With no amount it takes all. */
@@ -38,24 +44,28 @@ export async function planTransfer(
     sum += moved;
   }
   if (sum < (amount ?? 1n)) throw tooLittleAtReserve();
-  return { amount: sum, reserveFee: transferFee * BigInt(moves.length), moves };
+  const start = (now: Purse) => {
+    const all = [...transfersSince(now, purse), ...moves];
+    const isOverdrawn = ({ account, amount: held }: Holding) =>
+      drawnFrom(account, all, transferFee) > held;
+    if (holdings.slice(0, moves.length).some(isOverdrawn)) return undefined;
+    return begin(now, { kind: "transfer", ...at("transferring"), amount: sum, moves });
+  };
+  return { amount: sum, reserveFee: transferFee * BigInt(moves.length), start };
 }
 
 /** Each is safe to repeat. Another device may have taken an account's money since they were planned. */
 export async function makeTransfers(context: Context, { moves }: Operation): Promise<Consequence> {
-  let paid = 0n;
-  for (const move of moves!) {
-    const refusal = await makeTransfer(context, move);
-    if (refusal)
+  for (const [made, move] of moves!.entries()) {
+    const problem = await makeTransfer(context, move);
+    if (problem)
       return (purse, it) => {
-        const message = `Only ${figure(purse, paid)} of it is paid. ${refusal.message}`;
-        moveTo(it, {
-          status: "failed",
-          problem: paid > 0n ? { code: Code.partlyPaid, message } : refusal,
-        });
-        it.moves = moves!.slice(0, moves!.indexOf(move));
+        it.moves = moves!.slice(0, made);
+        moveTo(it, { status: "failed", problem });
+        const message = `Only ${figure(purse, paidOut(it))} of it is paid. ${problem.message}`;
+        if (made > 0) it.problem = { code: Code.partlyPaid, message };
       };
-    paid += move.amount;
   }
-  return (_, it) => moveTo(it, { status: "done" });
+  const markWaiting = await enrolAgain(context, moves![0]!.to);
+  return (purse, it) => (markWaiting(purse), moveTo(it, { status: "done" }));
 }

@@ -1,7 +1,7 @@
 // Noticing an exact copy of the purse that has gone on without it, such as the original of data that was put back.
 
 import { publicKey } from "../../protocol/signing.ts";
-import { rememberAccount } from "../operations/accounts.ts";
+import { rememberAccounts } from "../operations/accounts.ts";
 import type { Context } from "../context.ts";
 import { markFiled, takeOwn } from "../operations/counters.ts";
 import { bodyIn } from "../operations/pointers.ts";
@@ -41,7 +41,7 @@ export async function catchUpWithCopy(
   const found = await collectAll(context, [...named, ...pointed], memos, [], () => false);
   await context.store.update((purse) => {
     for (const record of filed) markFiled(purse, record.counter!);
-    for (const record of [...filed, ...pointed]) rememberAccount(context.secrets, purse, record);
+    rememberAccounts(context.secrets, purse, [...filed, ...pointed]);
     rememberSales(context, purse, memos);
     listLocks(context, purse, found);
     meet(purse, "refused");

@@ -17,6 +17,7 @@ import type { Get, Records } from "./kinds.ts";
 export const VERSION = 4;
 export const HEAD = "purse";
 export const FILE = "federation";
+export const FINDINGS = "findings/";
 
 /** A purse with all of its past, as a `Store` keeps it. An operation's number is its place in the list. */
 export interface WholePurse extends Omit<Purse, "past" | "pile" | "unclaimedInPast" | "linkCount"> {
@@ -25,6 +26,8 @@ export interface WholePurse extends Omit<Purse, "past" | "pile" | "unclaimedInPa
   seen: Set<Hex>;
   links?: Link[];
   kept?: Kept[];
+  /** The records in which an unfinished search has its answers. */
+  searched?: [string, unknown][];
 }
 
 /** A request that the wallet has made to be paid in person. */
@@ -169,11 +172,12 @@ export function save(purse: Purse): Records {
 }
 
 export function split(whole: WholePurse): Records {
-  const { version: _, seen, links = [], kept = [], ...fields } = whole;
+  const { version: _, seen, links = [], kept = [], searched = [], ...fields } = whole;
   const purse = { ...fields, unclaimedInPast: 0, past: new Past() };
   markSeen(purse, seen);
   for (const link of links) addLink(purse, link);
   for (const request of kept) keepRequest(purse, request);
+  for (const [key, page] of searched) purse.past.added.set(key, page);
   return save(purse);
 }
 
@@ -189,6 +193,7 @@ export function unite(records: Records): WholePurse {
     version: VERSION,
     seen,
     ...(kept.length > 0 && { kept }),
+    ...(purse.findings && { searched: [...records].filter(([key]) => key.startsWith(FINDINGS)) }),
     ...(linkCount && { links: linksFrom(purse, 0) }),
   };
 }

@@ -1,6 +1,7 @@
 // All that a wallet keeps. It changes in transactions, and `store/past.ts` says how it is stored.
 
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import type { BankAccount } from "../../net/reserve.ts";
 import type { Amendment } from "../../protocol/amendments.ts";
 import { random32, type Hex } from "../../protocol/borsh.ts";
 import type { Federation, FederationFile } from "../../protocol/federation.ts";
@@ -43,9 +44,13 @@ export interface Purse extends Counters {
   slots?: Slots;
   /** The member's payout accounts, each with the inputs digest that gives its key. */
   accounts: { account: Hex; inputsDigest: Hex }[];
+  /** The latest cash-out addresses. One `isWaiting` if it was paid to, and has not been seen empty since. */
+  cashOuts?: { account: Hex; payee: BankAccount | null; isWaiting?: boolean }[];
   notices: Notices;
   /** How many losses the mint had accepted when the wallet last heard from it. */
   losses?: number;
+  /** How many records an unfinished search has filled with its answers, and the count of losses then. */
+  findings?: { pages: number; losses: number };
   /** What is left of the fee that the member has allowed the last restore, if there was a limit. */
   restoreFeeLeft?: bigint;
   ownership: Ownership;
