@@ -142,9 +142,15 @@ export function afterChange(held: Coin[], need: Need, fee: bigint): Coin[] | und
   for (let round = 1; !choose(held, need); round++) {
     const plan = nextPlan(held, need, fee);
     if (!plan || (fee > 0n && round >= CHANGE_ROUNDS_MAX - 1)) return undefined;
+    if (shrinksPile(plan.inputs.length, plan.outputs.length)) round--;
     held = afterPlan(held, plan);
   }
   return held;
+}
+
+/** Such a merge counts for no limit of rounds. A pile takes as many as it is large, and each leaves it smaller. */
+export function shrinksPile(inputs: number, outputs: number): boolean {
+  return inputs === INPUT_NOTES_MAX && outputs < inputs / 2;
 }
 
 function afterPlan(held: Coin[], { inputs, outputs }: Plan<Coin>): Coin[] {

@@ -7,7 +7,7 @@ import { dropSpent } from "./check.ts";
 import type { Context } from "../context.ts";
 import type { Pointer } from "./pointers.ts";
 import { afterChange, beginChange, changeFor, choose, mayBring, needsOf } from "./gather.ts";
-import { noExactNotes, notEnough, usable, type Need, type Purpose } from "./gather.ts";
+import { noExactNotes, notEnough, shrinksPile, usable, type Need, type Purpose } from "./gather.ts";
 import type { Operation } from "../operation.ts";
 import { isOverdrawn } from "./overdrafts.ts";
 import { checkOwnership } from "../ownership/notices.ts";
@@ -181,6 +181,7 @@ async function withNotes(
     }
     const { status, problem, fee: paid } = await runner.finish(change).catch(() => change);
     feePaid += paid;
+    if (status === "done" && shrinksPile(change.notes.length, change.wanted!.length)) round--;
     lacksPointer &&= status !== "done";
     // The next round drops what another device has spent, and pays a token from the rest.
     if (problem?.code === Code.spent && need.freshFrom !== undefined) continue;
