@@ -62,6 +62,12 @@ pub const SERIES_COUNT: u64 = 1024;
 /// Questions that are under way together, when there are many to ask.
 pub const QUESTIONS_AT_ONCE_MAX: usize = 32;
 
+/// With one more, a read is still within the 4 KiB that a gateway's rate limit counts as one call.
+pub(crate) const SEARCH_PAGE_ITEMS: usize = 125;
+
+/// A search writes its answers down after so many calls.
+pub(crate) const SEARCH_UNSAVED_CALLS_MAX: usize = 64;
+
 /// At a mint with a fee, a stock may cost one part in so many of a request, and so may padding.
 pub const STOCK_FEE_PARTS: u64 = 100;
 

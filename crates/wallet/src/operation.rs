@@ -34,6 +34,21 @@ pub struct Operation {
     pub(crate) in_flight: Vec<InFlight>,
     /// A restore has met it unfinished, so another device may know the notes that it ends with.
     pub(crate) is_shared: bool,
+    /// If the wallet has learnt of it from the ledger, what that has added to the balance. That is a restore's
+    /// find, and nothing for another device's payment.
+    #[borsh(serialize_with = "write_last", deserialize_with = "read_last")]
+    pub(crate) found: Option<Amount>,
+}
+
+/// It takes no bytes while there is none, so that the operations of earlier releases read as they are.
+fn write_last<W: io::Write>(found: &Option<Amount>, writer: &mut W) -> io::Result<()> {
+    found.map_or(Ok(()), |found| found.serialize(writer))
+}
+
+fn read_last<R: io::Read>(reader: &mut R) -> io::Result<Option<Amount>> {
+    let mut rest = Vec::new();
+    reader.read_to_end(&mut rest)?;
+    (!rest.is_empty()).then(|| borsh::from_slice(&rest)).transpose()
 }
 
 /// What an operation does. One that has several steps holds the step that it has reached.
@@ -237,16 +252,29 @@ impl Operation {
         }
     }
 
-    /// What has come in before fees, what has gone out, and the fees. A restore only moves the member's own money.
+    /// What it has added to the balance before fees, what it has taken out, and the fees.
+    ///
+    /// Over a history with nothing pending, these add up to the balance. A restore counts only what it has found
+    /// beyond the balance. A payment that another device has made counts for nothing here.
     pub fn flows(&self) -> [Amount; 3] {
-        let came = match (self.kind, self.net()) {
-            (Kind::Restore(_), _) | (_, None) => Amount::ZERO,
-            (_, Some(net)) => net.try_add(self.fee).unwrap_or(self.amount),
-        };
-        let went = match (self.kind, self.status) {
-            (Kind::Send | Kind::Overtaken | Kind::Gone | Kind::Void, _) => self.amount,
-            (Kind::Lock(_), Status::Unclaimed | Status::Done) => self.amount,
-            _ => self.paid_out(),
+        let less = |whole: Amount, part| whole.try_sub(part).unwrap_or_default();
+        let gone = |lost| self.paid_out().try_add(lost).unwrap_or(self.amount);
+        let [came, went] = match (self.kind, self.status, self.found) {
+            (Kind::Restore(_), _, found) => {
+                let found = found.unwrap_or_default();
+                [less(found, self.lost), gone(less(self.lost, found))]
+            }
+            (_, _, Some(_)) => return [Amount::ZERO; 3],
+            (Kind::Receive | Kind::Accept | Kind::Deposit(..), ..) => {
+                let came = self.net().map(|net| net.try_add(self.fee).unwrap_or(self.amount));
+                [came.unwrap_or_default(), self.paid_out()]
+            }
+            // Another device has spent the notes that it has lost.
+            (_, Status::Pending | Status::Failed(_), _) => [Amount::ZERO, gone(self.lost)],
+            (Kind::Send | Kind::Lock(_) | Kind::Overtaken | Kind::Gone | Kind::Void, ..) => {
+                [Amount::ZERO, self.amount]
+            }
+            _ => [Amount::ZERO, self.paid_out()],
         };
         [came, went, self.fee]
     }
@@ -263,6 +291,7 @@ impl Operation {
             receipts: Vec::new(),
             in_flight: Vec::new(),
             is_shared: false,
+            found: None,
         }
     }
 }

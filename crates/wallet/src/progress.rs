@@ -76,6 +76,8 @@ pub enum Doubt {
     TakenElsewhere,
     /// Another device with these words has paid so much of the redemption with this key, and may yet pay the rest.
     BegunElsewhere(Amount),
+    /// Others have spent so much of the token with this key, and the rest was taken back.
+    PartlyTakenBack(Amount),
     /// The files failed while it was being written down, and do not say whether it was.
     MaybeWritten(Error),
 }
@@ -88,6 +90,7 @@ impl Progress {
             Self::Failed(_, failure) => failure.code(),
             Self::Pending { .. } | Self::InDoubt { why: Doubt::MaybeWritten(_), .. } => 722,
             Self::InDoubt { why: Doubt::ClaimedElsewhere, .. } => Conflict::InputSpent.code(),
+            Self::InDoubt { why: Doubt::PartlyTakenBack(_), .. } => 723,
             Self::InDoubt { why: Doubt::TakenElsewhere | Doubt::BegunElsewhere(_), .. } => 726,
         })
     }
@@ -102,6 +105,9 @@ impl Progress {
                 Self::InDoubt { number, why: Doubt::BegunElsewhere(operation.paid_out()) }
             }
             (None, Status::Unknown) => Self::InDoubt { number, why: Doubt::TakenElsewhere },
+            (None, Status::Returned(_) | Status::ReturnedElsewhere) if operation.stands() => {
+                Self::InDoubt { number, why: Doubt::PartlyTakenBack(operation.lost) }
+            }
             (None, _) => Self::Done(operation),
         }
     }
@@ -179,6 +185,10 @@ impl fmt::Display for Progress {
                 f,
                 "another device with your 12 words had paid {paid} of this when the wallet looked, \
                  and may pay the rest. Look there before you pay any more"
+            ),
+            Self::InDoubt { number, why: Doubt::PartlyTakenBack(paid) } => write!(
+                f,
+                "only {paid} of operation {number} is paid, since the rest of its token was taken back"
             ),
             Self::InDoubt { number, why: Doubt::MaybeWritten(cause) } => write!(
                 f,

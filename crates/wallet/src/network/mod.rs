@@ -1,9 +1,12 @@
 //! Asking the mint and the reserve. Only answers that verify get past this file.
 
 pub(crate) mod delivery;
+mod enrolment;
+pub(crate) mod findings;
 pub(crate) mod join;
 mod keysets;
 mod notices;
+mod pace;
 pub(crate) mod retries;
 pub(crate) mod route;
 
@@ -23,21 +26,20 @@ use futures::{
     stream::{self, Buffered, Iter, TryCollect},
 };
 use harbormint_client::{Answer, Issued, Mint};
-use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
     Account, Address, Amount, Certificate, Deposit, Federation, Memo, Nonce, Note, Position,
     Reading, Receipt, Record, Rejection, Request, Serial, Statement, Summary, Tag,
     limits::READ_ITEMS_MAX,
 };
 use harbormint_reserve::{
-    self as reserve, Accounts, BankAccount, Enrolled, HttpReserve, Refusal, Reserve,
-    SignedTransfer, Transfer,
+    self as reserve, Accounts, HttpReserve, Refusal, Reserve, SignedTransfer, Transfer,
 };
-use tokio::task::spawn_blocking;
+use tokio::{task::spawn_blocking, time::sleep};
 
+use self::{enrolment::Enrol, findings::Findings};
 use crate::{
     Error, Miss, Party, Routes,
-    limits::{BULK_TIMEOUT_MS, QUESTIONS_AT_ONCE_MAX},
+    limits::{BULK_TIMEOUT_MS, QUESTIONS_AT_ONCE_MAX, RETRY_DELAY_MS},
 };
 
 /// A wallet's ways to the mint and the reserve. It needs a Tokio runtime.
@@ -49,6 +51,9 @@ pub struct Network<M, R> {
     /// How many of the routes to the mint a question may take that no payment depends on.
     question_routes: usize,
     reserve: Routes<R>,
+    enrol: Option<Enrol<R>>,
+    /// What a search has read already.
+    findings: Option<Arc<Findings>>,
     /// How long each question is asked for before the wallet gives up for now.
     pub timeout: Duration,
 }
@@ -63,18 +68,6 @@ impl<M> Network<M, HttpReserve> {
         };
         at_once(accounts.iter().map(ask)).await
     }
-
-    pub(crate) async fn enrol(
-        &self,
-        member: &SigningKey,
-        payee: Option<&BankAccount>,
-    ) -> Result<Enrolled, Error> {
-        self.reserve
-            .ask(self.timeout, |at| async move {
-                at.enrol(member, payee.cloned()).await.map_err(Miss::of_reserve)
-            })
-            .await
-    }
 }
 
 impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
@@ -82,12 +75,18 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     pub fn new(federation: Arc<Federation>, routes: Vec<M>, reserve: R, timeout: Duration) -> Self {
         let mint = Routes::new(Party::Mint, routes).with_probe(|route| Box::pin(route.is_there()));
         let reserve = Routes::new(Party::Reserve, vec![reserve]);
-        Self { federation, question_routes: mint.all().len(), mint, reserve, timeout }
+        let question_routes = mint.all().len();
+        Self { federation, question_routes, mint, reserve, enrol: None, findings: None, timeout }
     }
 
     /// Keeps all but the first `count` routes to the mint for payments that get no answer otherwise.
     pub fn with_fallbacks_after(self, count: usize) -> Self {
         Self { question_routes: count, mint: self.mint.with_gateways(count), ..self }
+    }
+
+    /// Takes no other route than those first ones, even for a payment.
+    pub fn without_fallbacks(self) -> Self {
+        self.for_questions()
     }
 
     /// What the reserve says that it charges the sender of each transfer.
@@ -102,8 +101,19 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
             federation: self.federation.clone(),
             mint: self.mint.first(self.question_routes),
             reserve: self.reserve.first(1),
+            findings: self.findings.clone(),
             ..*self
         }
+    }
+
+    /// [`Self::for_questions`] that are many, and that wait out a rate limit together.
+    pub(crate) fn paced(&self) -> Self {
+        self.for_questions().paced_with_fallbacks()
+    }
+
+    /// The same for calls that a payment depends on.
+    pub(crate) fn paced_with_fallbacks(&self) -> Self {
+        Self { mint: self.mint.paced(), reserve: self.reserve.paced(), ..self.for_questions() }
     }
 
     /// This network, for many requests at once. The wait behind its own others is no gateway's fault,
@@ -214,6 +224,13 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
 
     /// The receipt and signatures of a request that is known to be accepted.
     pub(crate) async fn collect(&self, summary: &Summary) -> Result<Issued, Error> {
+        match &self.findings {
+            Some(findings) => self.collect_with(findings, summary).await,
+            None => self.collect_anew(summary).await,
+        }
+    }
+
+    async fn collect_anew(&self, summary: &Summary) -> Result<Issued, Error> {
         let issued = self.mint.ask(self.timeout, |mint| async move {
             let issued = mint.collect(summary.clone()).await?;
             let (federation, summary) = (self.federation.clone(), summary.clone());
@@ -229,6 +246,9 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         tags: &[Tag],
         since: Option<Position>,
     ) -> Result<Vec<Option<Record>>, Error> {
+        if let Some(findings) = &self.findings {
+            return self.find_with(findings, tags, since).await;
+        }
         let parts: Vec<_> = (tags.chunks(READ_ITEMS_MAX))
             .map(|part| self.mint.ask(self.timeout, move |mint| self.look_up(mint, part, since)))
             .collect();
@@ -252,6 +272,9 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         &self,
         requests: &[(Tag, Position)],
     ) -> Result<Vec<Option<Memo>>, Error> {
+        if let Some(findings) = &self.findings {
+            return self.memos_with(findings, requests).await;
+        }
         let parts: Vec<_> = (requests.chunks(READ_ITEMS_MAX))
             .map(|part| self.mint.ask(self.timeout, move |mint| self.recall(mint, part)))
             .collect();
@@ -260,6 +283,9 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
 
     /// Whether each note is spent.
     pub(crate) async fn check(&self, serials: &[Serial]) -> Result<Vec<bool>, Error> {
+        if let Some(findings) = &self.findings {
+            return self.check_with(findings, serials).await;
+        }
         let parts: Vec<_> = (serials.chunks(READ_ITEMS_MAX))
             .map(|part| self.mint.ask(self.timeout, move |mint| self.read(mint, part)))
             .collect();
@@ -306,6 +332,9 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     ///
     /// An honest guardian has reached it, so no cheat can have the wallet wait for it in vain.
     pub(crate) async fn spent_by(&self, spent: &[Serial]) -> Result<Option<Position>, Error> {
+        if let Some(findings) = &self.findings {
+            return self.spent_by_with(findings, spent).await;
+        }
         let parts: Vec<_> = (spent.chunks(READ_ITEMS_MAX - 1))
             .map(|part| self.free_after(part, Tag(rand::random())))
             .collect();
@@ -324,8 +353,15 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
             let Position(by) = readings.spent_by(&self.federation, spent).ok_or_else(behind)?;
             let position = Position(lowest.fetch_min(by, Relaxed).min(by));
 
-            let records = self.look_up(mint, &[tag], Some(position)).await?;
-            Ok((records == [None]).then_some(position))
+            // A rate limit may never let two calls in a row through, so the first answer outlasts that.
+            loop {
+                match self.look_up(mint, &[tag], Some(position)).await {
+                    Err(miss) if miss.is_busy() => {
+                        sleep(Duration::from_millis(RETRY_DELAY_MS)).await
+                    }
+                    records => return Ok((records? == [None]).then_some(position)),
+                }
+            }
         });
         free_at.await
     }

@@ -5,7 +5,7 @@ use std::{
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -19,6 +19,7 @@ use harbormint_client::Attempt;
 use harbormint_protocol::Request;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::pace::Pace;
 use crate::{
     Error, Party,
     limits::{
@@ -38,6 +39,8 @@ pub struct Routes<T> {
     /// The route that answered last, which is tried first.
     best: Arc<AtomicUsize>,
     probe: Option<Probe<T>>,
+    /// Its questions belong to one long task, and wait for each other.
+    pace: Option<Arc<Pace>>,
 }
 
 /// Whether a route's first hop answers at all, however slow the party behind it is.
@@ -65,6 +68,7 @@ impl<T> Routes<T> {
             routes: routes.into(),
             best: Arc::default(),
             probe: None,
+            pace: None,
         }
     }
 
@@ -81,7 +85,13 @@ impl<T> Routes<T> {
     /// The first `count` of these routes. Both remember which answered last.
     pub(crate) fn first(&self, count: usize) -> Self {
         let (routes, best) = (self.routes.clone(), self.best.clone());
-        Self { usable: count.min(self.usable), routes, best, ..*self }
+        Self { usable: count.min(self.usable), routes, best, pace: self.pace.clone(), ..*self }
+    }
+
+    /// The same routes, for questions that wait out a rate limit together.
+    pub(crate) fn paced(&self) -> Self {
+        let pace = self.pace.clone().unwrap_or_else(|| Arc::new(Pace::new()));
+        Self { pace: Some(pace), ..self.first(self.usable) }
     }
 
     /// The same routes, of which each may be silent for so long, and is not probed meanwhile.
@@ -105,6 +115,20 @@ impl<T> Routes<T> {
     pub async fn ask_counting<'a, A, F: Future<Output = Result<A, Miss>>>(
         &'a self,
         timeout: Duration,
+        question: impl Fn(&'a T, Attempt) -> F,
+    ) -> Result<A, Error> {
+        let was_busy = &AtomicBool::new(false);
+        let until_timeout = || self.ask_for(timeout, was_busy, &question);
+        match &self.pace {
+            Some(pace) => pace.ask(was_busy, until_timeout).await,
+            None => until_timeout().await,
+        }
+    }
+
+    async fn ask_for<'a, A, F: Future<Output = Result<A, Miss>>>(
+        &'a self,
+        timeout: Duration,
+        was_busy: &AtomicBool,
         question: impl Fn(&'a T, Attempt) -> F,
     ) -> Result<A, Error> {
         let mut next_at = Instant::now();
@@ -156,6 +180,7 @@ impl<T> Routes<T> {
                                         let pause = pause(hint, refusals, untried, deadline - now);
                                         next_at += pause.min(turn(now, untried));
                                         refusals += 1;
+                                        was_busy.store(true, Relaxed);
                                     }
                                     cause = Some(why);
                                 }
@@ -201,6 +226,10 @@ impl<T> Routes<T> {
 impl Miss {
     pub(crate) fn new(why: &str) -> Self {
         Self { why: why.into(), retry_after: None, holdup: None }
+    }
+
+    pub(crate) fn is_busy(&self) -> bool {
+        self.retry_after.is_some()
     }
 
     /// A holdup at the reserve is believed only about a request that needs the reserve.

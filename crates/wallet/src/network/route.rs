@@ -67,6 +67,7 @@ impl Network<Route, HttpReserve> {
         let reserve = HttpReserve::via(federation, None, proxy).following(federation);
         Self::new(federation.clone(), ways.into_iter().map(Route).collect(), reserve, timeout)
             .with_fallbacks_after(question_routes)
+            .with_members()
     }
 
     /// Fails if every route would expose the member. A payment that began then could only stay pending.

@@ -8,9 +8,7 @@ use std::{cmp::Reverse, iter};
 use harbormint_client::Mint;
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{Account, Address, Amount, Digest, Nonce, Payout, Rejection};
-use harbormint_reserve::{
-    Accounts, BankAccount, Enrolled, HttpReserve, Reserve, SignedTransfer, Transfer,
-};
+use harbormint_reserve::{Accounts, Reserve, SignedTransfer, Transfer};
 
 use crate::{
     DepositStep, Error, Failure, Kind, Network, Progress, Wallet,
@@ -41,24 +39,6 @@ impl Wallet {
     /// Whether another device may have had payouts, to accounts that only [`Self::find_accounts`] or a restore finds.
     pub fn may_lack_accounts(&self) -> Result<bool, Error> {
         Ok(self.store.ownership()?.other_device.is_some())
-    }
-
-    /// How to pay the standing account through a bank or in cash, and the addresses that pay out.
-    ///
-    /// With a `payee` the answer has a cash-out address for it. To cash out, redeem to that.
-    pub async fn enrol<M>(
-        &self,
-        network: &Network<M, HttpReserve>,
-        payee: Option<&BankAccount>,
-    ) -> Result<Enrolled, Error> {
-        if payee.is_some_and(|it| it.iban.len() + it.name.len() > BankAccount::BYTES_MAX) {
-            return Err(Error::CashOut("the IBAN or the name is too long".into()));
-        }
-        let mut enrolled = network.enrol(&self.keys.account(), payee).await?;
-        if payee.is_some() && enrolled.cash_out.is_none() {
-            return Err(Error::CashOut(enrolled.objection.take().unwrap_or_default()));
-        }
-        Ok(enrolled)
     }
 
     /// Fills the standing account, at a reserve that has a faucet.
@@ -130,7 +110,7 @@ impl Wallet {
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<(), Error> {
-        let past = look_up(&network.for_questions(), &self.keys, &[], None).await?;
+        let past = look_up(&network.paced(), &self.keys, &[], None).await?;
         self.store.transact(|| self.note_payouts(&past))
     }
 

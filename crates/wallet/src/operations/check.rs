@@ -72,7 +72,7 @@ impl Wallet {
     ) -> Result<Vec<Operation>, Error> {
         let mut serials = self.notes_at_risk()?;
         serials.extend(self.store.unclaimed_telltales()?);
-        let spent = network.for_questions().spent_of(serials).await?;
+        let spent = network.paced().spent_of(serials).await?;
         let returned = self.recall_returns_of(&network.for_questions(), &spent).await?;
         Ok([returned, self.store.transact(|| self.drop_all(&spent, Status::Spent))?].concat())
     }

@@ -14,8 +14,8 @@ use harbormint_reserve::{Accounts, Refusal, Reserve};
 use rayon::prelude::*;
 
 use crate::{
-    Cause, DepositStep, Error, Kind, Network, Operation, Progress, RedeemStep, RestoreStep, Status,
-    Wallet, Written,
+    Cause, DepositStep, Destination, Error, Kind, Network, Operation, Progress, RedeemStep,
+    RestoreStep, Status, Wallet, Written,
     limits::QUESTIONS_AT_ONCE_MAX,
     network::at_once,
     operation::{InFlight, Place},
@@ -84,6 +84,9 @@ impl Wallet {
         match operation.kind {
             Kind::Faucet(transfer) | Kind::Transfer(transfer) => {
                 let refusal = network.transfer(transfer).await?.map(Cause::Reserve);
+                if refusal.is_none() {
+                    self.enrol_again(network, transfer.transfer.to).await?;
+                }
                 self.end(operation, refusal.map_or(Status::Done, Status::Failed))
             }
             Kind::Deposit(transfer, DepositStep::Transferring) => {
@@ -104,10 +107,8 @@ impl Wallet {
                     Err(refusal) => self.end(operation, Status::Failed(Cause::Reserve(refusal))),
                 }
             }
-            Kind::Restore(RestoreStep::Searching) => {
-                self.search(&network.for_questions(), operation).await
-            }
-            Kind::FindDeposits => self.find_deposits(&network.for_questions(), operation).await,
+            Kind::Restore(RestoreStep::Searching) => self.search(&network.paced(), operation).await,
+            Kind::FindDeposits => self.find_deposits(&network.paced(), operation).await,
             Kind::Receive | Kind::Accept | Kind::Restore(_) => {
                 match self.store.claim(operation.number)? {
                     Some(claim) => self.step_claim(network, operation, claim).await,
@@ -124,6 +125,9 @@ impl Wallet {
                 // The guardians deliver the receipt too. Doing it here tells us when it is paid.
                 for receipt in &operation.receipts {
                     network.deliver(receipt).await?;
+                }
+                if let Destination::Account(account) = to {
+                    self.enrol_again(network, account).await?;
                 }
                 self.end_paid_out(operation)
             }
@@ -470,7 +474,9 @@ pub(crate) async fn outcomes(
     network: &Network<impl Mint, impl Accounts + Reserve>,
     operation: &Operation,
 ) -> Result<Vec<Outcome>, Error> {
-    let each = operation.in_flight.iter();
+    // A restore's requests are large, and its search has just used up the gateway's burst.
+    let paced = (operation.in_flight.len() > 1).then(|| network.paced_with_fallbacks());
+    let (network, each) = (paced.as_ref().unwrap_or(network), operation.in_flight.iter());
     let all = at_once(each.map(|sent| outcome(network, operation.kind, sent)));
     match operation.kind {
         Kind::Deposit(transfer, _) => Ok(renewing(network, (operation, transfer), all)

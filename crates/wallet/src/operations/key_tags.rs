@@ -50,6 +50,7 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         labels: &[&Label],
     ) -> Result<(), Error> {
+        let network = &network.paced_with_fallbacks();
         self.recall_returns(network, self.all_standing(labels)?, &[]).await?;
         let mut free = Vec::new();
         for &label in labels {
@@ -183,7 +184,7 @@ impl Wallet {
             let is_own = account == account_of(&self.keys.payout(inputs_digest));
             let to = if is_own { Destination::Own } else { Destination::Account(account) };
             let add =
-                || self.store.add_operation(Kind::Redeem(to, RedeemStep::Delivering), part.amount);
+                || self.add_found_payment(Kind::Redeem(to, RedeemStep::Delivering), part.amount);
             let mut whole = redemption.map_or_else(add, Ok)?;
             whole.receipts.push(part.receipt);
             redemption = Some(whole);
@@ -206,6 +207,7 @@ impl Wallet {
             }
             let notes = Vec::from_iter(notes.iter().map(|owned| owned.note));
             (payment.fee, payment.receipts) = (fee, vec![receipt]);
+            payment.found = Some(Amount::ZERO);
             payment.lost = amount.try_sub(worth(&notes)?)?;
             if worth(&notes)? == Amount::ZERO {
                 payment.status = Status::Spent;

@@ -13,11 +13,11 @@ use harbormint_protocol::{
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    AnyToken, Destination, Error, Failure, Kind, Network, Operation, Pointer, Progress, RedeemStep,
-    Status, Wallet,
+    AnyToken, Cause, Destination, Error, Failure, Kind, Network, Operation, Pointer, Progress,
+    RedeemStep, Status, Wallet,
     limits::LABEL_BYTES_MAX,
     operation::Place,
-    operations::{draft::Wanted, pay::closed},
+    operations::{draft::Wanted, finish::foreign, pay::closed},
     plan::change::select,
     store::State,
 };
@@ -71,11 +71,21 @@ impl Wallet {
         payment: &Payment,
     ) -> Result<Progress, Error> {
         let _turn = self.spending.lock().await;
+        let is_decided = |it: Operation| !matches!(it.status, Status::Returning(_));
         loop {
             if let Some(unconfirmed) = self.recall_payment(network, payment).await? {
                 return Ok(unconfirmed);
             }
             let progress = match self.paid_before(payment)? {
+                // Whether it stands is open until the take-back has ended.
+                Some(Operation { status: Status::Returning(back), number, .. }) => {
+                    let back = self.operation(back)?.ok_or(Error::NoToken(back))?;
+                    match self.finish(network, back).await {
+                        Ok(_) if self.operation(number)?.is_some_and(is_decided) => continue,
+                        Ok(_) => return Err(foreign()),
+                        Err(why) => Progress::Pending { number, why },
+                    }
+                }
                 Some(first) => self.carry(network, first).await,
                 None => self.pay_anew(network, payment).await?,
             };
@@ -128,6 +138,12 @@ impl Wallet {
             }
             first => Ok(first),
         }
+    }
+
+    /// Whether the history has a payment with this key that stands, or shows that another device has made one.
+    pub fn may_have_paid(&self, key: &str) -> Result<bool, Error> {
+        let is_taken = |it: &Operation| it.status == Status::Failed(Cause::PaidBefore);
+        Ok(self.store.labelled(key)?.is_some_and(|it| it.stands() || is_taken(&it)))
     }
 
     /// The payment that stands under the key of this label.

@@ -6,12 +6,14 @@
 pub(crate) mod accounts;
 pub(crate) mod amendments;
 pub(crate) mod breakdown;
+mod cash_outs;
 pub(crate) mod cashing;
 pub(crate) mod check;
 pub(crate) mod cheques;
 pub(crate) mod closed;
 pub(crate) mod counters;
 pub(crate) mod draft;
+mod findings;
 pub(crate) mod finish;
 pub(crate) mod fresh;
 pub(crate) mod gather;

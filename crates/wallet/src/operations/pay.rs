@@ -124,6 +124,7 @@ impl Wallet {
             _ => self.store.transact(|| {
                 self.add(Kind::Send, *amount, |payment| {
                     (payment.status, payment.lost) = (Status::Spent, *amount);
+                    payment.found = Some(Amount::ZERO);
                     self.record(payment.number, Purpose::Request(request))
                 })
             })?,
@@ -208,9 +209,10 @@ impl Wallet {
         let text = self.cheque(number)?.map_or_else(|| token.to_string(), |it| it.to_string());
         match delivery::post(&request, (&text, token.id()), proxy, patience).await? {
             Err(refusal) => {
+                // The member has agreed to no fee for this, so it asks for the fewest notes.
                 let back = match self.kept_for_shop(number)? {
                     Some(_) => None,
-                    None => Some(self.take_back(network, number).await?),
+                    None => Some(self.take_back_for(network, number, Some(Amount::ZERO)).await?),
                 };
                 let is_cashed = self.prove_cheque(network, number).await?;
                 if is_cashed && !was_cashed && self.kept_for_shop(number)?.is_some() {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Note, PaymentRequest, Token};
+use harbormint_protocol::{Amount, Note, PaymentRequest, Token};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
@@ -28,7 +28,7 @@ impl Wallet {
     /// Until then the payer can still spend its notes, and may have done so already. A token that the
     /// wallet has taken before gives [`Error::Repeated`], which has the first operation.
     pub fn receive_offline(&mut self, token: &Token) -> Result<Written, Error> {
-        self.begin_receive(token, None)
+        self.begin_receive(token, None, None)
     }
 
     /// Takes a token of either kind. It counts for the request that it was made for, which
@@ -45,7 +45,7 @@ impl Wallet {
             network.learn_keysets(&token.plain_notes()).await;
         }
         let written = match token {
-            AnyToken::Open(token) => self.begin_receive(token, shown)?,
+            AnyToken::Open(token) => self.begin_receive(token, shown, None)?,
             AnyToken::Locked(token) => self.begin_accept(token, network.is_some(), shown)?,
         };
         Ok(match network {
@@ -58,11 +58,12 @@ impl Wallet {
         &self,
         token: &Token,
         shown: Option<&PaymentRequest>,
+        quote: Option<Amount>,
     ) -> Result<Written, Error> {
         let amount = self.verify(token)?;
         self.check_outlasts_fees(amount, 1)?;
         self.refuse_repeat(&token.plain_notes())?;
-        let fee = self.quote_receive(&AnyToken::Open(token.clone()))?;
+        let fee = quote.map_or_else(|| self.quote_receive(&AnyToken::Open(token.clone())), Ok)?;
         let claim = self.claim_for(token)?;
         let request = match claim.map(|claim| claim.root.salt) {
             Some(salt) => (shown.filter(|it| it.terms().payee.salt == salt).cloned())
@@ -100,6 +101,16 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         number: u64,
     ) -> Result<Progress, Error> {
+        self.take_back_for(network, number, None).await
+    }
+
+    /// The same with a `quote` in place of [`Self::quote_receive`].
+    pub(crate) async fn take_back_for(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        number: u64,
+        quote: Option<Amount>,
+    ) -> Result<Progress, Error> {
         if self.store.locked_token(number)?.is_some() {
             return Err(Error::OtherPayee);
         }
@@ -109,7 +120,8 @@ impl Wallet {
             self.stop_asking_shop(number)?;
             return Err(Error::ShopGivenUp(number));
         }
-        let back = self.receive(network, &token).await?;
+        network.learn_keysets(&token.plain_notes()).await;
+        let back = self.run(network, self.begin_receive(&token, None, quote)?).await;
         // The payment stays undelivered, so its next delivery asks again.
         let _ = self.prove_cheque(network, number).await;
         // Another device may have been quicker. If the mint is silent now, a repeat of the key asks again.

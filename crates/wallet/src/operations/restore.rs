@@ -17,8 +17,11 @@ use crate::{
     operations::{
         accounts::account_of,
         counters::{Counters, series_of},
+        findings::Keeper,
         resume::Round,
-        search::{Collecting, Found, FoundLock, Past, Source, look_up, look_up_outside},
+        search::{
+            ClaimedLock, Collecting, Found, FoundLock, Past, Source, look_up, look_up_outside,
+        },
     },
     ownership::{Event, OwnershipState},
     store::State,
@@ -134,6 +137,20 @@ impl Wallet {
     ) -> Result<(), Error> {
         // Otherwise earlier restores would later be taken for news.
         self.follow_notices(network).await?;
+        let keeper = Keeper::new(self, operation.number)?;
+        let network = &network.remembering(keeper.findings.clone());
+        tokio::select! {
+            biased;
+            error = keeper.keep() => Err(error),
+            searched = self.read_past(network, operation) => searched,
+        }
+    }
+
+    async fn read_past(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        operation: &mut Operation,
+    ) -> Result<(), Error> {
         let mut past = look_up(network, &self.keys, &[], None).await?;
         // Before the second look, so that a deposit which is claimed meanwhile is seen to be.
         let transfers = match self.transfers(network, &past).await {
@@ -166,7 +183,7 @@ impl Wallet {
         // To ask about a locked payment that the wallet knows would tie it to its payee's request.
         let locks = self.store.locks()?.into_iter().flat_map(|lock| lock.receipts);
         let locks = locks.map(|receipt| receipt.fact.id).chain(self.store.cheque_ids()?);
-        let locks = BTreeSet::from_iter(locks);
+        let locks = BTreeSet::from_iter(locks.chain(self.store.uncollected_locks()?));
         let wanted = past.iter().filter(|past| {
             (matches!(past.source, Source::Payment(_))
                 || past.serials.iter().any(|serial| unknown.contains(serial)))
@@ -176,7 +193,8 @@ impl Wallet {
         });
         let paid = &self.store.named_payees()?;
         let collecting = Collecting { federation: &self.federation, keys: &self.keys, paid };
-        let mut found = collecting.collect_all(network, &Vec::from_iter(wanted), &unknown).await?;
+        let wanted = Vec::from_iter(wanted);
+        let mut found = collecting.collect_each(network, &wanted, &unknown, false).await?;
         // What is still to be handed over gets the highest numbers, which a short history shows.
         found.sort_by_key(|it| matches!(it, Found::Locked(lock) if !lock.is_claimed));
         let tokens = self.find_in_slots(network, &past).await?;
@@ -201,16 +219,20 @@ impl Wallet {
                 None => _ = self.store.add_operation(Kind::FindDeposits, Amount::ZERO)?,
             }
             self.note_payouts(&past)?;
-            let mut untraced = Amount::ZERO;
+            self.store.drop_findings()?;
+            let holds =
+                |number| Ok::<_, Error>(worth(&self.store.notes_of(number, State::Received)?)?);
+            let (own, mut untraced) = (holds(operation.number)?, Amount::ZERO);
             for found in found {
                 untraced = untraced.try_add(self.add_found(operation.number, found)?)?;
             }
             tokens.iter().try_for_each(|token| self.add_locked_notes(operation, token))?;
+            operation.found = Some(holds(operation.number)?.try_sub(own)?);
             given_up
                 .into_iter()
                 .try_for_each(|it| self.take_back_given_up(operation.number, it))?;
             operation.kind = Kind::Restore(RestoreStep::Reissuing { untraced });
-            operation.amount = worth(&self.store.notes_of(operation.number, State::Received)?)?;
+            operation.amount = holds(operation.number)?;
             if operation.amount == Amount::ZERO {
                 operation.status = Status::Done;
             }
@@ -316,6 +338,11 @@ impl Wallet {
                 }
             }
             Found::Locked(lock) => _ = self.add_lock(lock)?,
+            Found::Claimed(ClaimedLock { id, payee, amount, fee }) => {
+                let payment = self.add_found_payment(Kind::Lock(payee), amount)?;
+                self.store.add_uncollected_lock(id, payment.number)?;
+                self.end(&mut Operation { fee, ..payment }, Status::Done)?;
+            }
             // Its payee may have been given it, and a repeat of its key must still find it good.
             Found::Keyed(token) => _ = self.add_keyed_token(token)?,
             Found::Untraced(amount) => return Ok(amount),
@@ -331,7 +358,7 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<(), Error> {
         let series = self.store.count(|counters| series_of(counters.next))?;
-        let (network, mut unlisted) = (&network.for_questions(), Vec::new());
+        let (network, mut unlisted) = (&network.paced(), Vec::new());
         let outside = look_up_outside(network, &self.keys, series).await?;
         for past in &outside {
             if let Some(payee) = past.pointer.and_then(|it| it.payee(self.federation.id()))
@@ -357,13 +384,21 @@ impl Wallet {
         &self,
         FoundLock { token, receipt, is_claimed }: FoundLock,
     ) -> Result<Operation, Error> {
-        let mut payment = self.store.add_operation(Kind::Lock(token.payee), token.amount()?)?;
+        let mut payment = match self.store.take_uncollected_lock(receipt.fact.id)? {
+            Some(number) => self.store.operation(number)?.ok_or(Error::NoToken(number))?,
+            None => self.add_found_payment(Kind::Lock(token.payee), token.amount()?)?,
+        };
         payment.receipts.push(receipt);
         let fees = token.notes.iter().map(|it| self.fee_of(it.lock.keyset).0);
         payment.fee = fees.try_sum()?;
         self.store.add_locked_token(payment.number, &token)?;
         self.end(&mut payment, if is_claimed { Status::Done } else { Status::Unclaimed })?;
         Ok(payment)
+    }
+
+    /// A line for a payment that only the ledger has told of. The caller saves it.
+    pub(crate) fn add_found_payment(&self, kind: Kind, amount: Amount) -> Result<Operation, Error> {
+        Ok(Operation { found: Some(Amount::ZERO), ..self.store.add_operation(kind, amount)? })
     }
 }
 

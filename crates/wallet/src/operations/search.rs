@@ -9,7 +9,7 @@ use std::{
 use harbormint_client::{Issued, Mint};
 use harbormint_protocol::{
     Amount, Federation, LockedSecret, LockedToken, Output, OutputSecret, Overflow, OwnedNote,
-    Payee, Position, Receipt, Record, Root, Serial, Summary, Tag, Terms, TrySum,
+    Payee, Position, Receipt, Record, RequestId, Root, Serial, Summary, Tag, Terms, TrySum,
 };
 use harbormint_reserve::{Accounts, Reserve};
 use rayon::prelude::*;
@@ -36,7 +36,7 @@ impl Keys {
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<bool, Error> {
         let account = account_of(&self.account());
-        Ok(!look_up(&network.for_questions(), self, &[], None).await?.is_empty()
+        Ok(!look_up(&network.paced(), self, &[], None).await?.is_empty()
             || !roots_in(&network.for_questions(), self, 0).await?.is_empty()
             || network.balance(account).await? > Amount::ZERO
             || !network.transfers(account).await?.is_empty())
@@ -200,6 +200,7 @@ impl Past {
 pub(crate) enum Found {
     Notes(Vec<OwnedNote>),
     Locked(FoundLock),
+    Claimed(ClaimedLock),
     Keyed(FoundKeyed),
     /// So much was locked to a payee whose address is not known.
     Untraced(Amount),
@@ -210,6 +211,14 @@ pub(crate) struct FoundLock {
     pub token: LockedToken,
     pub receipt: Receipt,
     pub is_claimed: bool,
+}
+
+/// A locked payment whose payee has taken it. Its token is of no more use, so it is not collected.
+pub(crate) struct ClaimedLock {
+    pub id: RequestId,
+    pub payee: Payee,
+    pub amount: Amount,
+    pub fee: Amount,
 }
 
 /// A request under a key's tag that is no lock.
@@ -238,6 +247,17 @@ impl Collecting<'_> {
         requests: &[&Past],
         wanted: &BTreeSet<Serial>,
     ) -> Result<Vec<Found>, Error> {
+        self.collect_each(network, requests, wanted, true).await
+    }
+
+    /// The same, but a lock that is claimed takes no call of its own, unless the caller `wants_claimed`.
+    pub async fn collect_each(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        requests: &[&Past],
+        wanted: &BTreeSet<Serial>,
+        wants_claimed: bool,
+    ) -> Result<Vec<Found>, Error> {
         let lock_of = |past: &&Past| {
             let payee = match past.source {
                 Source::Payment(payee) => payee,
@@ -250,7 +270,7 @@ impl Collecting<'_> {
         let claimed = network.spent_of(telltales).await?;
         let each = requests.iter().zip(locks).map(|(past, lock)| {
             let lock = lock.map(|(payee, telltale)| (payee, claimed.contains(&telltale)));
-            self.collect(network, past, lock, wanted)
+            self.collect(network, past, lock, wanted, wants_claimed)
         });
         Ok(at_once(each).await?.into_iter().flatten().collect())
     }
@@ -262,8 +282,14 @@ impl Collecting<'_> {
         past: &Past,
         in_memo: Option<(Payee, bool)>,
         wanted: &BTreeSet<Serial>,
+        wants_claimed: bool,
     ) -> Result<Option<Found>, Error> {
         let found = async |lock: RebuiltLock, is_claimed| {
+            if is_claimed && !wants_claimed {
+                let (id, amount) = (past.record.acceptance.id, past.amount()?);
+                let (payee, fee) = (lock.payee, self.fee_of(past)?);
+                return Ok(Some(Found::Claimed(ClaimedLock { id, payee, amount, fee })));
+            }
             let (token, receipt) = lock.collect(network).await?;
             Ok(Some(Found::Locked(FoundLock { token, receipt, is_claimed })))
         };
@@ -274,8 +300,7 @@ impl Collecting<'_> {
         }
         if let Some((notes, receipt)) = self.collect_notes(network, past, wanted).await? {
             let Source::Keyed(amount) = past.source else { return Ok(Some(Found::Notes(notes))) };
-            let keyset = self.federation.keyset(past.record.keyset).ok_or_else(foreign)?;
-            let fee = keyset.note_fee().times(past.serials.len())?;
+            let fee = self.fee_of(past)?;
             return Ok(Some(Found::Keyed(FoundKeyed { amount, fee, notes, receipt })));
         }
         // Others can file under a fixed tag too.
@@ -287,6 +312,11 @@ impl Collecting<'_> {
         };
         let is_claimed = !network.spent_of(self.telltale(past, &lock.payee)).await?.is_empty();
         found(lock, is_claimed).await
+    }
+
+    fn fee_of(&self, Past { record, .. }: &Past) -> Result<Amount, Error> {
+        let keyset = self.federation.keyset(record.keyset).ok_or_else(foreign)?;
+        Ok(keyset.note_fee().times(record.denominations.len())?)
     }
 
     /// The `wanted` notes of a request, unless it has locked its notes to a payee.

@@ -75,6 +75,11 @@ const COPY_FROM_9: &str = "
     INSERT INTO quotes SELECT * FROM old_quotes;
     INSERT INTO unpaid_requests SELECT * FROM old_unpaid_requests;
 ";
+const FROM_10_TO_11: &str = "
+    CREATE TABLE findings (leaps INTEGER NOT NULL, page BLOB NOT NULL, hash BLOB NOT NULL) STRICT;
+    CREATE TABLE uncollected_locks (id BLOB PRIMARY KEY, operation INTEGER NOT NULL) STRICT;
+    CREATE TABLE cash_outs (payee TEXT PRIMARY KEY, account BLOB NOT NULL, enrolled TEXT NOT NULL, is_waiting INTEGER NOT NULL) STRICT;
+";
 /// Of the balance, or failing that of an unclaimed token.
 const OLDEST_NOTE_5: &str =
     "SELECT serial FROM old_notes WHERE state IN (0, 3) ORDER BY state, position, rowid LIMIT 1";
@@ -137,6 +142,14 @@ fn has_taken_over(operation: &Operation) -> bool {
 
 impl Store {
     pub(super) fn migrate(&self, version: u32) -> Result<(), Error> {
+        match version {
+            10 => self.connection.lock().execute_batch(FROM_10_TO_11)?,
+            _ => self.rebuild_from(version)?,
+        }
+        Ok(self.connection.lock().pragma_update(None, "user_version", VERSION)?)
+    }
+
+    fn rebuild_from(&self, version: u32) -> Result<(), Error> {
         let query = "SELECT takeover != x'00' FROM wallet";
         let was_to_look = version == 9 && self.read(query, (), |row| row.get(0))?.contains(&true);
         match version {
@@ -168,7 +181,7 @@ impl Store {
         if version < 7 {
             self.write_checksum()?;
         }
-        Ok(self.connection.lock().pragma_update(None, "user_version", VERSION)?)
+        Ok(())
     }
 
     /// Works out whether the wallet has met another device since its last restore's search.
@@ -320,7 +333,15 @@ impl From<Operation5> for Operation {
             is_shared,
             ..
         } = old;
-        Self { number, began_at_s, kind, amount, status, lost, fee, receipts, in_flight, is_shared }
+        Self {
+            status,
+            lost,
+            fee,
+            receipts,
+            in_flight,
+            is_shared,
+            ..Self::new(number, began_at_s, kind, amount)
+        }
     }
 }
 

@@ -1,6 +1,8 @@
 //! How a wallet is kept in SQLite. No rule lives here.
 
+mod cash_outs;
 mod counters;
+mod findings;
 mod keys;
 mod migrate;
 mod notes;
@@ -51,7 +53,7 @@ pub(crate) struct Membership {
 
 const FILE: &str = "wallet.sqlite";
 const LOCK: &str = "lock";
-const VERSION: u32 = 10;
+const VERSION: u32 = 11;
 const SCHEMA: &str = include_str!("schema.sql");
 const DAMAGED: &str = "they are damaged. Keep them, and restore your 12 words into a new folder";
 

@@ -155,3 +155,13 @@ CREATE TABLE quotes (operation INTEGER PRIMARY KEY, fee INTEGER NOT NULL) STRICT
 CREATE TABLE unpaid_requests (id BLOB PRIMARY KEY, request BLOB NOT NULL) STRICT;
 
 CREATE TABLE anchor (id INTEGER PRIMARY KEY, anchor BLOB NOT NULL) STRICT;
+
+-- The answers that an unfinished search has had, with the count of accepted losses then, and their hash.
+CREATE TABLE findings (leaps INTEGER NOT NULL, page BLOB NOT NULL, hash BLOB NOT NULL) STRICT;
+
+-- The requests of the claimed locks that a search has listed without their tokens.
+CREATE TABLE uncollected_locks (id BLOB PRIMARY KEY, operation INTEGER NOT NULL) STRICT;
+
+-- The member's cash-out addresses. Each has its payee as it was typed, and the reserve's answer, as JSON.
+-- One is waiting if it was paid to, and has not been seen empty since.
+CREATE TABLE cash_outs (payee TEXT PRIMARY KEY, account BLOB NOT NULL, enrolled TEXT NOT NULL, is_waiting INTEGER NOT NULL) STRICT;

@@ -172,3 +172,21 @@ async fn a_shop_that_says_late_just_before_its_own_cashing_gets_the_money() {
     assert_eq!(image.holds().spendable, PRICE, "the shop lacks its money");
     assert_eq!((ada.holds(), ada.undelivered().unwrap()), (crate::spendable(left), vec![]));
 }
+
+#[tokio::test]
+async fn a_payment_that_the_shop_refuses_costs_no_more_than_its_quote() {
+    let world = World::with_fee(1, 1);
+    let keys = words().keys(world.dealt.federation.id());
+    let (request, listener) = request_at_shop(&keys).await;
+    let terms = PaymentTerms { amount: Amount(9216), ..request.terms().clone() };
+    let request = PaymentRequest::sign(terms.clone(), &keys.payee_key(terms.payee.salt)).unwrap();
+    let refuse = post(async || Json(json!({ "status": "late" })));
+    tokio::spawn(axum::serve(listener, Router::new().route("/", refuse)).into_future());
+
+    let (mut payer, proxy) = (Member::funded(&world, 10_000).await, Proxy::default());
+    let (before, quote) = (payer.holds().spendable, payer.quote_pay(&request, &proxy).unwrap());
+    let written = payer.pay_at_shop(&world.honest(), &request, &proxy).await.unwrap();
+    let delivery = deliver(&world, &mut payer, written.saved().unwrap().number).await;
+    assert!(matches!(delivery, Delivery::Refused(..)), "{delivery:?}");
+    assert!(before.try_sub(payer.holds().spendable).unwrap() <= quote);
+}

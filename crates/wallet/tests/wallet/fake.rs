@@ -21,7 +21,7 @@ use harbormint_reserve_server::LocalReserve;
 use harbormint_wallet::Wallet;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::Instant};
 
 use crate::host;
 
@@ -72,6 +72,12 @@ pub struct State {
     pub submits_left: Option<(u64, bool)>,
     /// The whole keys of the keysets after the first.
     later_keys: BTreeMap<KeysetId, Vec<bls::SecretKey>>,
+    /// A rate limit on reads: the time between two, and when the next may come.
+    pub read_gap: Option<(Duration, Instant)>,
+    /// Only so many more reads are answered.
+    pub reads_left: Option<usize>,
+    /// How many requests were collected.
+    pub collected: usize,
     /// Every transfer that a wallet has sent.
     pub transfers: Vec<SignedTransfer>,
 }
@@ -299,6 +305,21 @@ impl World {
 }
 
 impl Route {
+    /// Turns a read away, as a gateway would. Its burst is a second's worth.
+    fn admit(&self) -> Result<(), Error> {
+        let (state, now) = (&mut *self.0.state(), Instant::now());
+        if let Some((gap, next)) = &mut state.read_gap {
+            if *next > now + Duration::from_secs(1) {
+                return Err(Error::Busy { retry_after: Duration::from_millis(500) });
+            }
+            *next = now.max(*next) + *gap;
+        }
+        if let Some(left) = &mut state.reads_left {
+            *left = left.checked_sub(1).ok_or(Error::Unknown("it is down".into()))?;
+        }
+        Ok(())
+    }
+
     async fn call<T>(&self, answer: impl Future<Output = T>) -> T {
         self.call_as(Call::Other, answer).await
     }
@@ -371,6 +392,7 @@ impl Mint for Route {
     }
 
     async fn check(&self, nonce: Nonce, serials: Vec<Serial>) -> Result<Readings, Error> {
+        self.admit()?;
         let Self(world, conduct) = self;
         let (nonce, signers) = match conduct {
             Conduct::Honest | Conduct::Miscollects | Conduct::Races | Conduct::Forgets => {
@@ -430,6 +452,8 @@ impl Mint for Route {
     }
 
     async fn collect(&self, summary: Summary) -> Result<Issued, Error> {
+        self.admit()?;
+        self.0.state().collected += 1;
         let Self(world, conduct) = self;
         let record = world.state().records[&summary.terms.tag].clone();
         assert_eq!(record.acceptance.id, summary.id(world.dealt.federation.id()));
@@ -447,6 +471,7 @@ impl Mint for Route {
     }
 
     async fn find(&self, nonce: Nonce, tags: Vec<Tag>) -> Result<Readings, Error> {
+        self.admit()?;
         let Self(world, conduct) = self;
         world.state().looked_up.extend(&tags);
         let (nonce, signers, hides) = match conduct {
@@ -474,6 +499,7 @@ impl Mint for Route {
     }
 
     async fn recall(&self, nonce: Nonce, tags: Vec<Tag>) -> Result<Readings, Error> {
+        self.admit()?;
         let Self(world, conduct) = self;
         let knows = *conduct != Conduct::Forgets;
         let memo = |tag| world.state().memos.get(&tag).copied().filter(|_| knows);

@@ -165,7 +165,9 @@ async fn an_heir_pays_a_key_again_only_if_all_of_its_token_was_taken_back() {
         assert_eq!(shop.take_back(&world.honest(), first.number).await.is_ok(), claimed == 0);
 
         let heir = restored(&world, shop.seed(), None).await;
-        let status = pays(&world, &heir, &refund).await.status;
+        let progress = heir.pay_once(&world.honest(), &refund).await.unwrap();
+        assert_eq!(progress.code(), [None, Some(723)][claimed]);
+        let status = heir.paid_before(&refund).unwrap().unwrap().status;
         assert_eq!(
             (status, heir.holds().unclaimed.0),
             [(Status::Unclaimed, 30), (Status::ReturnedElsewhere, 0)][claimed]

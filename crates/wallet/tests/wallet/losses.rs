@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Lets `lost` happen, and restarts the mint from the ledger that it had before.
-async fn lose<T>(world: &Arc<World>, lost: impl Future<Output = T>) -> T {
+pub async fn lose<T>(world: &Arc<World>, lost: impl Future<Output = T>) -> T {
     let kept = {
         let state = world.state();
         (state.spent.clone(), state.records.clone(), state.notices.clone())

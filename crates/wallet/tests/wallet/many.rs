@@ -292,7 +292,7 @@ async fn a_pile_of_notes_is_merged_in_full_requests() {
     let shop = holding(&world, &[0; 1027]);
     shop.restock(&world.honest()).await.unwrap();
     assert!(world.state().seen[..4].iter().all(|it| it.inputs.notes().len() == 256));
-    shop.prove(&world, 1027).await;
+    shop.prove_notes(&world, 1027).await;
 }
 
 #[tokio::test(start_paused = true)]

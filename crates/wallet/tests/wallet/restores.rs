@@ -142,7 +142,7 @@ async fn a_restore_that_dies_at_any_moment_loses_no_money() {
         }
         again.prove(&world, 29).await;
         if !died {
-            assert_eq!(moment, 46);
+            assert_eq!(moment, 72);
             break;
         }
     }

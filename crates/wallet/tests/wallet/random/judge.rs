@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use harbormint_protocol::{Account, Amount, Conflict, Note, Request, RequestId, decode};
+use harbormint_protocol::{
+    Account, Amount, Conflict, LockedToken, Note, Request, RequestId, decode,
+};
 use harbormint_reserve::Accounts;
 use harbormint_wallet::{Balance, Cause, Destination, Failure, Kind, Operation, Status};
 
@@ -102,6 +104,7 @@ impl Day {
     /// After a check that was answered, nothing is pending, and the wallet knows all that is spent.
     pub(super) fn judge_check(&self, device: &Device) {
         assert!(device.member.pending().unwrap().is_empty());
+        crate::histories::assert_adds_up(&device.member);
         assert!(device.has_twin || self.spent(&self.own_notes(device)) == 0);
         for payment in device.member.history(u32::MAX).unwrap() {
             if (payment.kind, payment.status) == (Kind::Send, Status::Unclaimed) {
@@ -191,6 +194,11 @@ impl Day {
             ) => {
                 assert_eq!(handed_in(op), op.amount.0 - op.lost.0);
                 assert_eq!(op.status == Status::Done, op.lost == Amount::ZERO);
+            }
+            // A restore lists a claimed lock without its token.
+            (Kind::Lock(payee), Status::Done) if op.receipts.is_empty() => {
+                let is_it = |it: &LockedToken| it.payee == payee && it.amount() == Ok(op.amount);
+                assert!(self.claimed_locks.iter().any(is_it));
             }
             (Kind::Lock(_), Status::Done) => {
                 let token = on.member.locked_token(op.number).unwrap();

@@ -81,6 +81,7 @@ struct Day {
     outgoing: BTreeMap<Name, Token>,
     /// What payees have spent of those, and of locked ones.
     claimed: u64,
+    claimed_locks: Vec<LockedToken>,
     /// Each redemption pays an account of its own. With the amount, if the wallet said that it was paid.
     told: Vec<(Account, Option<Amount>)>,
     /// The operation that has shown each receipt.
@@ -152,6 +153,7 @@ impl Day {
             shop,
             incoming: Vec::new(),
             incoming_locked: Vec::new(),
+            claimed_locks: Vec::new(),
             outgoing: BTreeMap::new(),
             claimed: 0,
             told: Vec::new(),
@@ -406,6 +408,7 @@ impl Day {
         let last = device.history(1).unwrap().pop();
         if let Some(token) = last.and_then(|op| device.locked_token(op.number).ok()) {
             self.claimed += self.spend(&token.plain_notes());
+            self.claimed_locks.push(token);
         }
     }
 
