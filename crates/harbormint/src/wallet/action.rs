@@ -292,10 +292,15 @@ impl Action {
         })
     }
 
+    /// Whether it is one payment with a key, and so may be the repeat of one that is made.
+    pub fn has_key(&self) -> bool {
+        matches!(self, Self::CashOut(CashOut { key: Some(_), .. }))
+            || !matches!(self.keyed(), Ok(None))
+    }
+
     /// Whether it counts on the wallet's memory of what is paid, which a copy may lack.
     pub fn relies_on_keys(&self) -> bool {
-        matches!(self, Self::PayMany(_) | Self::CashOut(CashOut { key: Some(_), .. }))
-            || !matches!(self.keyed(), Ok(None))
+        matches!(self, Self::PayMany(_)) || self.has_key()
     }
 
     /// The amount that it names, or zero.

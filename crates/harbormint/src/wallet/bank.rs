@@ -6,7 +6,7 @@ use harbormint_protocol::{Address, Amount, Unit};
 use harbormint_reserve::{BankAccount, Enrolled, HttpReserve};
 use harbormint_wallet::{Error, Network, Route, Wallet};
 use serde_json::json;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{
     action::{Action, CashOut},
@@ -20,6 +20,9 @@ use super::{
 type Online = Network<Route, HttpReserve>;
 
 const ARRIVAL_POLL: Duration = Duration::from_secs(2);
+
+/// As often as a shop asks.
+const AMENDMENTS_POLL: Duration = Duration::from_secs(30);
 
 /// How to pay in so that `amount` can be deposited, or any amount if that is zero.
 pub async fn pay_in(
@@ -63,16 +66,20 @@ pub async fn pay_in(
     }))
 }
 
-/// Returns once `address` can pay a deposit of `amount`, or of anything if that is zero.
-pub async fn until_paid_in(network: &Online, address: Address, amount: Amount) {
+/// Whether `address` comes to hold enough for a deposit of `amount`, or of anything if that is zero,
+/// before it is time to ask for amendments again.
+pub async fn is_paid_in_soon(network: &Online, address: Address, amount: Amount) -> bool {
     let has_come = async || {
         let cost = amount.max(Amount(1)).try_add(network.transfer_fee().await?)?;
         Ok::<_, Error>(network.reserve_balances(&[address]).await?[0] >= cost)
     };
-    // In a day's wait, the network will fail now and then.
-    while !has_come().await.unwrap_or(false) {
-        sleep(ARRIVAL_POLL).await;
-    }
+    let polls = async {
+        // In a day's wait, the network will fail now and then.
+        while !has_come().await.unwrap_or(false) {
+            sleep(ARRIVAL_POLL).await;
+        }
+    };
+    timeout(AMENDMENTS_POLL, polls).await.is_ok()
 }
 
 /// The text of a QR code for a SEPA transfer, by EPC069-12. Those are in euros only.
@@ -92,8 +99,17 @@ impl Visit<'_> {
     pub async fn cash_out(&mut self, order: &CashOut) -> Result<Report, Error> {
         let typed = order.to.clone().zip(order.name.clone());
         let typed = typed.map(|(iban, name)| BankAccount { iban, name });
-        let Enrolled { reference, counter, step, cash_out, .. } =
-            self.wallet.enrol(&self.network, typed.as_ref()).await?;
+        // A key's repeat needs no reserve.
+        let earlier = match &order.key {
+            Some(key) if self.wallet.may_have_paid(key.trim())? => {
+                self.wallet.enrolled(typed.as_ref())?
+            }
+            _ => None,
+        };
+        let Enrolled { reference, counter, step, cash_out, .. } = match earlier {
+            Some(enrolled) => enrolled,
+            None => self.wallet.enrol(&self.network, typed.as_ref()).await?,
+        };
         let cash_out = cash_out.filter(|_| typed.is_some());
         if !self.amount.0.is_multiple_of(step.0.max(1)) {
             return Err(Error::CashOut(format!("the amount must be a multiple of {step}")));

@@ -17,6 +17,7 @@ mod wording;
 
 use std::{
     io::{IsTerminal, stdin},
+    mem,
     path::{Path, PathBuf},
     process::ExitCode,
     sync::Arc,
@@ -27,18 +28,20 @@ use action::{Action, Asking};
 use clap::Args;
 use consent::Audience;
 use harbormint_protocol::{Amount, Invite, Unit};
+use harbormint_reserve::HttpReserve;
 use harbormint_transport::{
     address::{BadGateway, check_gateway},
     http::proxy::Proxy,
 };
 use harbormint_wallet::{
-    Backup, Error, Network, Seed, Waiting, Wallet, WordsError, fetch_federation_via,
+    Backup, Error, Network, Route, Seed, Waiting, Wallet, WordsError, fetch_federation_via,
+    quote_large_numbers,
 };
 use input::{read_backup, read_request, read_token};
 use output::{News, print, tell};
 use report::{Ending, Report};
 use tokio::time::{Instant, sleep};
-use visit::Visit;
+use visit::{RESUME_TIMEOUT, Visit};
 
 const TURN_POLL: Duration = Duration::from_millis(20);
 
@@ -80,7 +83,7 @@ pub struct Command {
 impl Command {
     /// Prints its own errors, since they have numbers and a JSON form.
     pub fn run(mut self) -> ExitCode {
-        let mut news = News::default();
+        let mut news = News { is_key_in_doubt: self.action.has_key(), ..News::default() };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let outcome = runtime.map_err(Error::from).and_then(|runtime| {
             let outcome = runtime.block_on(self.perform(&mut news));
@@ -111,18 +114,7 @@ impl Command {
         let amount = self.action.amount(unit.as_ref())?;
         Unit::show_on_this_thread(unit);
         if let Action::Deposit { wait: true, qr, .. } = self.action {
-            let (usual, address) = (wallet.gateways(), wallet.address());
-            let network =
-                Network::over(wallet.federation(), self.gateways(&usual), &proxy, self.timeout());
-            print(
-                Ok(bank::pay_in(&wallet, &network, amount, qr).await?),
-                &News::default(),
-                self.json,
-            );
-            // Other commands may use the wallet meanwhile.
-            drop(wallet);
-            bank::until_paid_in(&network, address, amount).await;
-            wallet = self.in_turn(|| Wallet::open(&folder)).await?;
+            wallet = self.wait_for_money(wallet, &folder, &proxy, (amount, qr)).await?;
         }
         let Action::Request(asking @ Asking { wait: true, .. }) = &self.action else {
             return self.visit(wallet, (proxy, amount), backup, None, news).await;
@@ -153,6 +145,50 @@ impl Command {
         }
     }
 
+    /// Says how to pay in, and returns the wallet once the money has come. Other commands may use it meanwhile.
+    async fn wait_for_money(
+        &self,
+        mut wallet: Wallet,
+        folder: &Path,
+        proxy: &Proxy,
+        (amount, draws_code): (Amount, bool),
+    ) -> Result<Wallet, Error> {
+        let mut told = None;
+        loop {
+            // The reserve may move or be replaced, and the mint may wind down.
+            let (network, address) = (self.network(&wallet, proxy), wallet.address());
+            network.follow_amendments(self.timeout().min(RESUME_TIMEOUT)).await;
+            wallet.keep_amendments()?;
+            match bank::pay_in(&wallet, &network, amount, draws_code).await {
+                Ok(mut report) => {
+                    let way = Some(["reference", "bank"].map(|key| report.json[key].clone()));
+                    match mem::replace(&mut told, way) != told {
+                        // Standard output is kept for the one object at the end.
+                        true if self.json => {
+                            quote_large_numbers(&mut report.json);
+                            tell(&report.json.to_string());
+                        }
+                        true => _ = print(Ok(report), &News::default(), false),
+                        false => {}
+                    }
+                }
+                Err(Error::NoAnswer { .. } | Error::Paused) if told.is_some() => {}
+                Err(error) => return Err(error),
+            }
+            drop(wallet);
+            let has_come = bank::is_paid_in_soon(&network, address, amount).await;
+            wallet = loop {
+                match self.in_turn(|| Wallet::open(folder)).await {
+                    Err(Error::InUse(_)) if !has_come => sleep(TURN_POLL).await,
+                    opened => break opened?,
+                }
+            };
+            if has_come {
+                return Ok(wallet);
+            }
+        }
+    }
+
     async fn visit<'a>(
         &self,
         wallet: Wallet,
@@ -161,10 +197,8 @@ impl Command {
         awaited: Option<(&'a mut Waiting, String)>,
         news: &'a mut News,
     ) -> Result<Report, Error> {
-        let usual = wallet.gateways();
-        let gateways = self.gateways(&usual);
-        news.has_gateways = !gateways.is_empty();
-        let network = Network::over(wallet.federation(), gateways, &proxy, self.timeout());
+        news.has_gateways = !self.gateways(&wallet.gateways()).is_empty();
+        let network = self.network(&wallet, &proxy);
         // A token can be made with no network.
         if (self.action.uses_balance() && !matches!(self.action, Action::Send { .. }))
             || matches!(self.action, Action::Restore { .. })
@@ -249,6 +283,13 @@ impl Command {
             }
             sleep(TURN_POLL).await;
         }
+    }
+
+    fn network(&self, wallet: &Wallet, proxy: &Proxy) -> Network<Route, HttpReserve> {
+        let usual = wallet.gateways();
+        let network =
+            Network::over(wallet.federation(), self.gateways(&usual), proxy, self.timeout());
+        if self.gateway.is_empty() { network } else { network.without_fallbacks() }
     }
 
     /// The gateways that this command uses, where the invite has named `usual`.

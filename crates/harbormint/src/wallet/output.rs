@@ -28,6 +28,8 @@ pub struct News {
     pub note_fee: NoteFee,
     /// It may have delivered tokens to shops.
     pub is_check: bool,
+    /// It has a key, and has not learnt that this has paid nothing.
+    pub is_key_in_doubt: bool,
     pub has_proxy: bool,
     pub has_gateways: bool,
     pub went_direct: bool,
@@ -60,6 +62,13 @@ impl News {
 /// Prints a command's outcome, with its `news`.
 pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> ExitCode {
     let mut report = outcome.unwrap_or_else(|error| match error {
+        _ if news.is_key_in_doubt && !is_about_input(&error) => Report {
+            ending: Ending::Unfinished,
+            ..report::error(&error).adding(
+                "A payment with this key may have been made. Run the same command again: it pays \
+                 nobody twice.",
+            )
+        },
         Error::NoAnswer { .. } | Error::Stopped if !news.is_check => {
             report::error(&error).adding("This command has paid nothing. You can run it again.")
         }
@@ -133,6 +142,19 @@ pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> Exit
         Ending::Success if printed.is_ok() || deed.is_some() => ExitCode::SUCCESS,
         Ending::Success | Ending::Failure => ExitCode::FAILURE,
     }
+}
+
+/// Whether no run of the same command line can have paid.
+fn is_about_input(error: &Error) -> bool {
+    matches!(
+        error,
+        Error::Text(_)
+            | Error::BadAmount
+            | Error::UnclearAmount(_)
+            | Error::BadLabel
+            | Error::KeyReused(_)
+            | Error::CashOut(_)
+    )
 }
 
 /// Writes a line for people, on standard error.

@@ -43,6 +43,10 @@ impl Payroll {
                      `--key {DEFAULT_KEY}` to finish that one",
                     ago(first.began_at_s)
                 ),
+                Ok(Some(first)) if self.key.is_none() && first.began_at_s > now_s() => format!(
+                    "a run with no key has paid this payee, and the clock has gone back since. Give \
+                     a new --key for a new payroll, or `--key {DEFAULT_KEY}` to finish that one"
+                ),
                 Ok(Some(first)) if self.key.is_none() && wallet.is_recalled(first.number)? => {
                     format!(
                         "a run with no key on another device has paid this payee. Give a new --key for \
@@ -78,18 +82,26 @@ impl Visit<'_> {
         let (wallet, label) = (&self.wallet, Label { key: key.trim().into(), memo: String::new() });
         let payment = Payment { label, to, amount: self.amount };
         let unconfirmed = wallet.recall_payment(&self.network, &payment).await?;
-        let is_repeat = wallet.paid_before(&payment)?.is_some();
-        if !is_repeat {
+        let first = wallet.paid_before(&payment)?.map(|it| it.number);
+        self.news.is_key_in_doubt = first.is_some();
+        if first.is_none() {
             self.audience.agree(proposal?).await?;
         }
         let progress = match unconfirmed {
             Some(progress) => progress,
-            None => wallet.pay_once(&self.network, &payment).await?,
+            None => {
+                let paid = wallet.pay_once(&self.network, &payment).await;
+                // The first payment may have failed meanwhile, or another device may have made one.
+                self.news.is_key_in_doubt =
+                    wallet.may_have_paid(&payment.label.key).unwrap_or(true);
+                paid?
+            }
         };
         // Another device may have been quicker. The money has gone either way, so nothing here may fail.
         let paid = wallet.paid_before(&payment).ok().flatten();
-        let is_repeat =
-            is_repeat || paid.is_some_and(|it| wallet.is_recalled(it.number).unwrap_or(false));
+        let is_repeat = paid.is_some_and(|it| {
+            Some(it.number) == first || wallet.is_recalled(it.number).unwrap_or(false)
+        });
         let mut report = report::progress(wallet, &progress);
         if let Progress::Done(done) = progress
             && let Ok(Some(AnyToken::Open(token))) = wallet.token_of(&done)

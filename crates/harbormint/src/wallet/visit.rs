@@ -24,7 +24,7 @@ use super::{
 };
 
 /// How long each question may hold up a command that is about something else.
-const RESUME_TIMEOUT: Duration = Duration::from_secs(5);
+pub const RESUME_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One command's use of an open wallet.
 pub struct Visit<'a> {
@@ -93,6 +93,10 @@ impl Visit<'_> {
         let is_check = self.news.is_check;
         let patience = timeout.min(RESUME_TIMEOUT);
         self.network.timeout = if is_check { timeout } else { patience };
+        // What is pending may need a new roster or a new reserve.
+        if action.resumes_first() && !self.wallet.pending()?.is_empty() {
+            self.network.follow_amendments(patience).await;
+        }
         if is_check {
             match self.wallet.revive_deposits(&self.network).await {
                 Err(Error::NoAnswer { .. }) => {}
@@ -437,6 +441,12 @@ impl Visit<'_> {
     async fn check(&mut self, all: bool) -> Result<Report, Error> {
         let unanswered = self.deliver_all().await?;
         let restocked = self.ask_and_restock(all).await;
+        self.network.timeout = self.network.timeout.min(RESUME_TIMEOUT);
+        match self.wallet.check_cash_outs(&self.network).await {
+            // The next `check` asks again.
+            Err(Error::NoAnswer { .. } | Error::Paused) => {}
+            checked => checked?,
+        }
         if let Some(unanswered) = unanswered {
             return Ok(match restocked {
                 Err(error) => unanswered.adding(&report::error(&error).aside),

@@ -367,13 +367,15 @@ fn a_member_pays_in_and_cashes_out_with_no_help_from_the_keeper() {
         let office @ Office { shell, .. } = &Office::open(local);
         shell.wallet("bo", &format!("join {}", invite(local))).unwrap();
         let mut waiting = shell.command("wallet --folder bo --json deposit 50 --wait");
-        let mut waiting = waiting.stdout(Stdio::piped()).spawn().unwrap();
-        let mut lines = BufReader::new(waiting.stdout.take().unwrap()).lines();
+        let mut waiting = waiting.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(waiting.stderr.take().unwrap()).lines();
         let shown: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
         assert_eq!(shown["bank"]["iban"], "DE02 1203 0000 0000 2020 51");
         assert!(shown["payment_code"].as_str().unwrap().contains("EUR50.00"));
         office.statement(&credit("50.00", "A", shown["reference"].as_str().unwrap()));
-        assert!(waiting.wait().unwrap().success());
+        let output = waiting.wait_with_output().unwrap();
+        let deposited: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert!(output.status.success() && deposited["operation"]["amount"] == 5000);
 
         let cash_out = |rest: &str| shell.wallet("bo", &format!("cash-out {rest}"));
         assert_eq!(cash_out("30 --to DE89370400440532013001 --name Bo"), Err(739));

@@ -11,6 +11,7 @@ mod backups;
 mod bad_input;
 mod bank;
 mod bursts;
+mod cash_outs;
 mod certificates;
 mod copies;
 mod crashes;

@@ -37,7 +37,7 @@ pub fn wait_for_link(url: &str, number: u64) {
     assert!((0..3000).any(|_| is_shown()), "{url} does not follow");
 }
 
-fn restart_with(local: &mut Local, node: Node, options: &[(&str, String)]) {
+pub fn restart_with(local: &mut Local, node: Node, options: &[(&str, String)]) {
     local.kill(node).unwrap();
     let line = local.command_line(node);
     for (option, value) in options {
