@@ -18,7 +18,7 @@ fn a_wallet_that_finishes_a_cash_out_enrols_its_payee_again() {
         let command = format!(
             "wallet --folder ada cash-out 30 --to {THEIRS} --name Bo --gateway http://127.0.0.1:1 --timeout 2"
         );
-        assert!(shell.fail(&command).contains("error 722"));
+        assert_eq!(shell.command(&command).output().unwrap().status.code(), Some(3));
 
         restore(local, "old");
         adopt_the_journal(local, &member).await;

@@ -78,7 +78,7 @@ fn a_payroll_that_is_killed_and_edited_pays_each_row_once_and_the_history_adds_u
 
     // A backup may not know all that was paid.
     fs::remove_file(office.0.join(office.anchor())).unwrap();
-    assert_eq!(office.exits(1, "send 1 --key tip")["error"]["code"], 727);
+    assert_eq!(office.exits(3, "send 1 --key tip")["error"]["code"], 727);
 }
 
 #[test]

@@ -22,17 +22,17 @@ fn a_repeat_that_cannot_learn_of_the_first_payment_does_not_say_that_there_was_n
     let folder = tempfile::tempdir().unwrap();
     let mut local = federation(folder.path());
     let alice = Member::funded(&local, folder.path());
-    let image = alice.image("image");
     alice.succeeds("redeem 30 --key rent");
     let first_command = Wallet::open(&alice.0).unwrap();
     assert_eq!(alice.exits(3, "redeem 30 --key rent --timeout 0")["error"]["code"], 703);
     drop(first_command);
     assert_eq!(alice.exits(1, "redeem 5000 --key other --timeout 600")["error"]["code"], 712);
 
+    let (heir, _) = alice.restore(&local, "--yes");
     local.guardians().for_each(|guardian| local.pause(guardian).unwrap());
-    assert_eq!(image.exits(3, "redeem 30 --key rent --timeout 1")["error"]["code"], 721);
+    assert_eq!(heir.exits(3, "redeem 30 --key rent --timeout 1")["error"]["code"], 721);
     local.guardians().for_each(|guardian| local.resume(guardian).unwrap());
-    assert_eq!(image.succeeds("redeem 30 --key rent")["repeated"], true);
+    assert_eq!(heir.succeeds("redeem 30 --key rent")["repeated"], true);
 }
 
 #[test]
