@@ -30,6 +30,8 @@ export const ABSENT_SLOTS_MIN = 256;
 export const OPEN_SLOTS_MAX = 64;
 export const SLOT_TAGS = 8;
 export const BLOCK_COUNTERS = 256;
+/** The links in one mint update. Its text leaves room for a token beside it. */
+export const UPDATE_BYTES_MAX = 2 ** 19;
 export const PAGE_SALTS_MAX = 1024;
 export const SERIES_COUNT = 1024;
 export const SERIES_LENGTH = 2 ** 32;

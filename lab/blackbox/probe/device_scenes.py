@@ -63,7 +63,9 @@ async def restore_notices(s: Stage) -> None:
     rent = await old("send", 100, "--key", "rent")
     for options in (["--offline"], [], ["--key", "rent"]):
         sent = await twin("send", 100, *options)
-        s.ok(74, "a copy pays nobody", (sent["exit"], sent["code"]) == (1, 727), options, sent)
+        # It cannot know whether a key has paid, as this one has.
+        refusal = (3 if "--key" in options else 1, 727)
+        s.ok(74, "a copy pays nobody", (sent["exit"], sent["code"]) == refusal, options, sent)
     shown = [(await it("balance"))["balance"]["spendable"] for it in (twin, old)]
     s.ok(74, "a copy counts nothing as spendable, and takes nothing", shown == [0, 4900], shown)
     await twin("restore")

@@ -7,7 +7,7 @@ import { random32 } from "../protocol/borsh.ts";
 import type { Federation } from "../protocol/federation.ts";
 import type { Terms } from "../protocol/payments.ts";
 import { publicKey } from "../protocol/signing.ts";
-import { AccountText, InviteText, PayeeText, UpdateText } from "../protocol/text.ts";
+import { AccountText, InviteText, PayeeText } from "../protocol/text.ts";
 import {
   fundingFor,
   holdingsOf,
@@ -27,6 +27,7 @@ import { catchUpWithCopy, counterOfCopy } from "./ownership/copies.ts";
 import { Shop, type Delivery } from "./network/delivery.ts";
 import { beginPayment } from "./operations/draft.ts";
 import { takeUpdate } from "./operations/amendments.ts";
+import { updateText } from "./updates.ts";
 import { isEmpty, join, type JoinOptions } from "./open.ts";
 import type { PaymentKind, Purpose } from "./operations/gather.ts";
 import { takeUpOffer, toRestore } from "./operations/offers.ts";
@@ -448,10 +449,12 @@ export class Wallet {
   /**
    * What an offline payee needs to verify notes of keys that it has not heard of, once the mint has such keys.
    * One that is known to have a `mint.chain` of some length needs only the links `after` that.
+   * If they do not fit one text, it has the first of those, or with no `after` the newest.
    */
-  mintUpdate({ after = 0 } = {}): string | undefined {
+  mintUpdate({ after }: { after?: number } = {}): string | undefined {
     const { chain, hasRotated } = this.mint;
-    return hasRotated ? UpdateText.format(chain.slice(after).map(({ link }) => link)) : undefined;
+    const links = chain.slice(after).map(({ link }) => link);
+    return hasRotated ? updateText(links, after === undefined ? "newest" : "oldest") : undefined;
   }
 
   /** Follows a payer's `mintUpdate`, with no network. `accept` does so with one in the token's text. */

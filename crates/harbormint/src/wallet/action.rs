@@ -92,8 +92,8 @@ pub enum Action {
     /// Print the mint's new keys, for a payee who is offline and lacks them. Needs no network.
     MintUpdate {
         /// How many amendments the payee's wallet has already. It says so when it refuses a token.
-        #[arg(long, value_name = "N", default_value_t = 0)]
-        after: usize,
+        #[arg(long, value_name = "N")]
+        after: Option<usize>,
     },
     /// Print a token that only one payee can spend, and can accept offline. It cannot be taken back.
     Lock {

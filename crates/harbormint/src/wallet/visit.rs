@@ -266,7 +266,7 @@ impl Visit<'_> {
             }
             Action::Proof { ref payment } => return self.proof(payment),
             Action::Address => return Ok(report::payee(wallet.payee()?)),
-            Action::MintUpdate { after } => return Ok(updates::shown(&wallet.update_after(after))),
+            Action::MintUpdate { after } => return Ok(updates::shown(wallet, after)),
             Action::Token { number, .. } => return self.token(number),
             Action::Send { offline, .. } => return self.send(amount, offline).await,
             Action::Receive { ref token, offline } => {

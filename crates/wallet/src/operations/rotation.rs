@@ -99,12 +99,16 @@ impl Wallet {
         links.last().is_none_or(is_followed).then_some(()).ok_or(Error::OtherMint)
     }
 
-    /// What a payee needs who is offline, and knows only the first `known` amendments.
+    /// What a payee needs who is offline, and knows only the first `known` amendments, as far as it fits one text.
     pub fn update_after(&self, known: usize) -> MintUpdate {
-        let (chain, mut room) = (self.federation.amendments(), UPDATE_BYTES_MAX);
-        let fits =
-            |link: &&Link| room.checked_sub(encode(link).len()).map(|rest| room = rest).is_some();
-        MintUpdate(chain.0.iter().skip(known).take_while(fits).cloned().collect())
+        MintUpdate(fitting(self.federation.amendments().0.iter().skip(known)))
+    }
+
+    /// For a payee of whom that is not known: the newest amendments that fit one text.
+    pub fn newest_update(&self) -> MintUpdate {
+        let mut links = fitting(self.federation.amendments().0.iter().rev());
+        links.reverse();
+        MintUpdate(links)
     }
 
     /// The request that moves the held notes of one older keyset to the active one.
@@ -146,4 +150,10 @@ impl Wallet {
             Cause::ClosedLater(conflict, keyset)
         })
     }
+}
+
+fn fitting<'a>(links: impl Iterator<Item = &'a Link>) -> Vec<Link> {
+    let mut room = UPDATE_BYTES_MAX;
+    let fits = |link: &&Link| room.checked_sub(encode(link).len()).map(|it| room = it).is_some();
+    links.take_while(fits).cloned().collect()
 }
