@@ -20,6 +20,10 @@ use crate::schema;
 /// These describe one folder, or are the log itself. Guardians store their rows again within seconds.
 const LOCAL_TABLES: [&str; 4] = ["folder", "restarted_here", "guardian_rows", "mirror"];
 
+/// The first version of the tables that had a mirror. Later ones may add tables, and columns at the
+/// end of a table, so that its records still replay.
+const OLDEST_VERSION: u32 = 9;
+
 /// The encoded changes that no record has yet.
 #[derive(Clone, Default)]
 pub(super) struct Pending(Arc<Mutex<Vec<u8>>>);
@@ -140,16 +144,27 @@ impl<'a> Applier<'a> {
     }
 
     fn make(&self, Change { version, table: name, is_deletion, values }: Change) -> Result<()> {
-        let table = self.tables.get(&name).filter(|_| version == schema::VERSION);
-        let Table { columns, key } = table.ok_or_else(foreign)?;
+        let is_known = (OLDEST_VERSION..=schema::VERSION).contains(&version);
+        let table = self.tables.get(&name).filter(|_| is_known).ok_or_else(foreign)?;
         let statement = if is_deletion {
-            format!("DELETE FROM {name} WHERE {}", list(key, |it| format!("{it} = ?"), " AND "))
+            let is_key = list(&table.key, |it| format!("{it} = ?"), " AND ");
+            format!("DELETE FROM {name} WHERE {is_key}")
         } else {
-            let places = list(columns, |_| "?".into(), ", ");
+            let columns = table.first_columns(values.len());
+            let places = list(&columns, |_| "?".into(), ", ");
             format!("REPLACE INTO {name} ({}) VALUES ({places})", columns.join(", "))
         };
         let values = params_from_iter(values.iter().map(Value::as_sql));
         self.connection.prepare_cached(&statement)?.execute(values).map(drop)
+    }
+}
+
+impl Table {
+    /// The columns of this table when it had only `count`. The others then get their defaults.
+    fn first_columns(&self, count: usize) -> Vec<String> {
+        let named = self.columns.len() - usize::from(self.key == ["rowid"]);
+        let added = self.columns.len().saturating_sub(count).min(named);
+        [&self.columns[..named - added], &self.columns[named..]].concat()
     }
 }
 
@@ -217,4 +232,24 @@ fn list(names: &[String], show: impl Fn(&String) -> String, separator: &str) -> 
 fn foreign() -> rusqlite::Error {
     FromSqlError::Other("another release has written the mirror: restore with that one".into())
         .into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_of_the_oldest_version_replays_in_a_table_that_has_gained_a_column() {
+        let database = Connection::open_in_memory().unwrap();
+        database.execute_batch("CREATE TABLE t (a TEXT, added INTEGER DEFAULT 7)").unwrap();
+        let apply = |version| {
+            let values = vec![Value::Text(b"a".into()), Value::Integer(5)];
+            let change = Change { version, table: "t".into(), is_deletion: false, values };
+            Applier::new(&database)?.apply(&encode(&change))
+        };
+        assert!(apply(schema::VERSION + 1).is_err());
+        apply(OLDEST_VERSION).unwrap();
+        let row = database.query_row("SELECT a, added, rowid FROM t", (), |row| row.try_into());
+        assert_eq!(row, Ok(("a".to_owned(), 7, 5)));
+    }
 }
