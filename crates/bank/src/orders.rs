@@ -7,7 +7,7 @@ use harbormint_protocol::{Account, Address, Amount, Digest, Nonce, hash};
 use harbormint_reserve::{Error, Keeper, Status, wire::Statement};
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Entry, Party, Payout, Transfer};
+use crate::{Batch, Entry, Party, Payout, Transfer, balance::Closing};
 
 /// Answers name members, so a call is answered once, in one run, and is useless to whoever overhears it.
 #[derive(Clone, BorshSerialize, Serialize, Deserialize)]
@@ -29,7 +29,22 @@ pub enum Order {
         member: Account,
         payee: Option<Party>,
     },
+    /// Asks for the reserve's bank account.
+    Account,
     Import(Vec<Entry>),
+    /// Tells a closing balance, once the entries of its file are imported.
+    Close(Closing),
+    /// The keeper's word that a listed debit has made these payouts and no others. Each is named by
+    /// its id, or by the name of its export.
+    Book {
+        id: String,
+        payouts: Vec<String>,
+    },
+    /// Gives `member` what waits at a cash-out address whose IBAN is lost.
+    Release {
+        address: Account,
+        member: Account,
+    },
     /// Decides about an item that matched nobody.
     Settle {
         id: String,
@@ -49,10 +64,8 @@ pub enum Order {
     Cancel {
         id: String,
     },
-    /// Asks for the books, to hold them against the bank's balance at the end of `date`.
-    Review {
-        date: String,
-    },
+    /// Asks for the books.
+    Review,
     /// `key` is the [digest](teller_digest) of one that may take in `cash_max` more than it hands out.
     AddTeller {
         name: String,
@@ -82,6 +95,8 @@ pub enum Decision {
     SendBack,
     /// It is no member's: the keeper's own money, the bank's fee, or a second sight of another item.
     Dismiss,
+    /// It is a debit whose payouts are known, and booked.
+    Booked,
 }
 
 #[derive(Clone, Debug, BorshSerialize, Serialize, Deserialize)]
@@ -94,6 +109,7 @@ pub enum Outcome {
         reference: String,
         cash_out: Option<Account>,
     },
+    Account(Party),
     Imported(Tally),
     Exported(Option<Batch>),
     /// The name had this batch already.
@@ -136,25 +152,30 @@ pub struct Tally {
     pub paid: u64,
     pub unmatched: u64,
     pub known: u64,
+    /// Credits that were not made, since the bank has reversed them.
+    pub reversed: u64,
 }
 
 #[derive(Clone, Debug, BorshSerialize, Serialize, Deserialize)]
 pub struct Books {
-    pub account: Option<Party>,
     /// What all accounts hold, with the credits that matched nobody.
     pub supply: Amount,
     /// What has been exported, and is in no statement yet.
     pub under_way: Amount,
-    /// What the entries that were booked after the date add up to.
-    pub later: i128,
+    /// The latest closing balance, with the entries that it does not include.
+    pub at_bank: Option<i128>,
     pub unmatched_count: u64,
-    /// The oldest thousand.
+    /// The oldest thousand, or fewer if they show many transfers.
     pub unmatched: Vec<Item>,
     /// The oldest thousand that are under way.
     pub payouts: Vec<Payout>,
     /// Up to a thousand cash-out addresses that hold money, and whose IBAN is not known.
     pub without_payee: Vec<(Account, Amount)>,
     pub waiting_debits: Vec<WaitingDebit>,
+    /// Whether it has taken over from a reserve whose key is lost.
+    pub is_successor: bool,
+    /// Up to a thousand payouts of that reserve for which no account is debited yet.
+    pub inherited: Vec<Payout>,
 }
 
 /// A debit that a lost folder has made, and that its account cannot cover in this one.
@@ -184,6 +205,13 @@ pub struct Item {
     pub is_credit: bool,
     pub transfer: Transfer,
     pub reason: String,
+    /// If it is a sum, the transfers that the file shows in it.
+    #[serde(default)]
+    pub shown: Vec<Transfer>,
+    /// Whether it may be a second sight of another. Older rows do not tell.
+    pub may_repeat: Option<bool>,
+    /// How many payouts had been exported when it was listed. Older rows do not tell.
+    pub payouts_before: Option<u64>,
 }
 
 #[derive(BorshSerialize, Serialize, Deserialize)]

@@ -7,12 +7,26 @@ use quick_xml::escape::escape;
 
 use crate::{
     Batch, Party, Payout, Transfer,
-    camt::{BadFile, amount, cut},
-    xml,
+    camt::BadFile,
+    currency::Scale,
+    cut, letters_and_digits,
+    reference::ALPHABET,
+    sepa, xml,
 };
 
 /// Transfers in one file.
 pub const PAYOUTS_MAX: usize = 999;
+
+/// A payout's id has all the characters that banks carry, and begins with `HM`.
+const ID_LENGTH: usize = 35;
+
+/// What may be payouts' ids in `text`, whatever its case, and wherever a bank has broken its lines.
+pub fn ids_in(text: &str) -> Vec<String> {
+    let text = letters_and_digits(text);
+    let words = text.match_indices("HM").filter_map(|(at, _)| text.get(at..at + ID_LENGTH));
+    let ids = words.filter(|it| it.bytes().all(|it| ALPHABET.contains(&it)));
+    ids.take(4 * PAYOUTS_MAX).map(String::from).collect()
+}
 
 /// The file for `batch`. The same batch gives the same bytes, so a bank can tell a second upload.
 ///
@@ -30,10 +44,14 @@ pub fn write(batch: &Batch, unit: &Unit, currency_decimals: u8) -> String {
     let Batch { created, payer, payouts } = batch;
     let (date, currency) =
         (created.split('T').next().unwrap_or_default(), unit.code.to_uppercase());
-    let level = if currency == "EUR" { SEPA } else { "" };
-    let (debtor, debtor_account) = (escape(&payer.name), account(payer));
+    let level = if sepa::applies(unit) { SEPA } else { "" };
+    let name = |party: &Party| match sepa::applies(unit) {
+        true => sepa::latin(&party.name).unwrap_or("NOTPROVIDED".into()),
+        false => escape(&party.name).into_owned(),
+    };
+    let (debtor, debtor_account) = (name(payer), account(payer));
     let payments = payouts.iter().map(|Payout { id, payee, amount, .. }| {
-        let (amount, creditor) = (decimal(amount.0.into()), escape(&payee.name));
+        let (amount, creditor) = (decimal(amount.0.into()), name(payee));
         let creditor_account = account(payee);
         format!(
             r#"  <PmtInf>
@@ -69,6 +87,7 @@ pub fn write(batch: &Batch, unit: &Unit, currency_decimals: u8) -> String {
 /// The transfers in a file that [`write()`] has made.
 pub fn read(input: impl BufRead, unit: &Unit) -> Result<Vec<Transfer>, BadFile> {
     let (mut all, mut transfer) = (Vec::new(), Transfer::default());
+    let scale = Scale::of(unit);
     xml::walk(input, |element| {
         match element.path.strip_prefix("/Document/CstmrCdtTrfInitn/PmtInf/CdtTrfTxInf") {
             Some("") if all.len() == PAYOUTS_MAX => {
@@ -76,7 +95,7 @@ pub fn read(input: impl BufRead, unit: &Unit) -> Result<Vec<Transfer>, BadFile> 
             }
             Some("") => all.push(take(&mut transfer)),
             Some("/PmtId/EndToEndId") => transfer.ids = vec![cut(element.text, 35)],
-            Some("/Amt/InstdAmt") => transfer.amount = amount(&element, unit)?,
+            Some("/Amt/InstdAmt") => transfer.amount = scale.count(scale.read(&element)?, true),
             Some("/Cdtr/Nm") => transfer.name = cut(element.text, 70),
             Some("/CdtrAcct/Id/IBAN") => transfer.iban = cut(element.text, 34),
             _ => {}

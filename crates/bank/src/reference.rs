@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use crate::letters_and_digits;
 
 /// Crockford's base 32, which has no letter that looks like a digit.
-const ALPHABET: &[u8; 32] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
+pub(crate) const ALPHABET: &[u8; 32] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 
 /// The characters of a [`code`]. With 50 bits, a typing error that passes the check names nobody.
 const CODE_LENGTH: usize = 10;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Entry, Transfer, letters_and_digits};
 
-/// What one file tells about one credit. Texts are cut down to letters and digits, and may be empty.
+/// What one file tells about one transfer. Texts are cut down to letters and digits, and may be empty.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sighting {
     /// How much.
@@ -16,15 +16,39 @@ pub struct Sighting {
     pub member: Option<Account>,
     /// The payer's account.
     pub iban: String,
+    /// The payout that it makes or brings back.
+    #[serde(default)]
+    pub payout: String,
     end_to_end_id: String,
     name: String,
     text: String,
     is_notification: bool,
+    #[serde(default)]
+    uetr: String,
+    #[serde(default)]
+    transaction_id: String,
+    #[serde(default)]
+    bank_reference: String,
+    /// `None` if it was stored before reversals were read.
+    is_reversal: Option<bool>,
+}
+
+/// What a reversal has in common with a credit that it may undo.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Likeness {
+    /// Only the amount.
+    Amount,
+    /// The payer's account too, which may have paid for several members.
+    Payer,
+    /// The member, the text or the payout.
+    Purpose,
+    /// An id of the transfer.
+    Id,
 }
 
 impl Sighting {
     /// The sighting of `transfer`, which is part of `entry`.
-    pub fn new(entry: &Entry, transfer: &Transfer, member: Option<Account>) -> Self {
+    pub fn new(entry: &Entry, transfer: &Transfer, member: Option<Account>, payout: &str) -> Self {
         Self {
             amount: transfer.amount,
             member,
@@ -33,16 +57,67 @@ impl Sighting {
             name: letters_and_digits(&transfer.name),
             text: letters_and_digits(&transfer.text),
             is_notification: entry.is_notification,
+            payout: payout.into(),
+            uetr: letters_and_digits(&transfer.uetr),
+            transaction_id: letters_and_digits(&transfer.transaction_id),
+            bank_reference: letters_and_digits(&transfer.bank_reference),
+            is_reversal: Some(entry.reversal.is_some()),
         }
     }
 
     /// Whether the two can be one transfer. Only what no bank rewrites can rule that out.
     pub fn may_be(&self, other: &Self) -> bool {
-        let agree = |a: &str, b: &str| a == b || a.is_empty() || b.is_empty();
+        self.may_concern(other) && agree(&self.uetr, &other.uetr)
+    }
+
+    /// Whether it makes or brings back the payout `id`.
+    pub fn names(&self, id: &str) -> bool {
+        self.payout == id || self.end_to_end_id == id
+    }
+
+    /// How alike this reversal and `credit` are, unless it cannot undo that.
+    pub fn likeness(&self, credit: &Self) -> Option<Likeness> {
+        let share = |field: fn(&Self) -> &String| {
+            !field(self).is_empty() && field(self) == field(credit)
+        };
+        if !self.payout.is_empty() {
+            let is_refund = self.amount == credit.amount && credit.names(&self.payout);
+            return is_refund.then_some(Likeness::Purpose);
+        }
+        let is_members = self.member.is_some() && self.member == credit.member;
+        self.may_concern(credit).then(|| match () {
+            () if share(|it| &it.uetr) || share(|it| &it.end_to_end_id) => Likeness::Id,
+            () if is_members || share(|it| &it.text) => Likeness::Purpose,
+            () if share(|it| &it.iban) => Likeness::Payer,
+            () => Likeness::Amount,
+        })
+    }
+
+    /// Forgets its other side if that is the reserve's own `account`, as older rows of returns have it.
+    pub fn without(self, account: &str) -> Self {
+        match self.iban == account {
+            true => Self { iban: String::new(), name: String::new(), ..self },
+            false => self,
+        }
+    }
+
+    /// Whether the two can be about one transfer, of which a reversal has ids of its own.
+    fn may_concern(&self, other: &Self) -> bool {
         self.amount == other.amount
             && self.member.zip(other.member).is_none_or(|(a, b)| a == b)
             && agree(&self.iban, &other.iban)
             && agree(&self.end_to_end_id, &other.end_to_end_id)
+            && agree(&self.payout, &other.payout)
+    }
+
+    /// Whether the bank's own ids and marks tell the two apart.
+    fn is_marked_apart(&self, other: &Self) -> bool {
+        let is_same_kind = self.is_notification == other.is_notification;
+        !agree(&self.uetr, &other.uetr)
+            || !agree(&self.transaction_id, &other.transaction_id)
+            || !agree(&self.payout, &other.payout)
+            || is_same_kind && !agree(&self.bank_reference, &other.bank_reference)
+            || self.is_reversal.zip(other.is_reversal).is_some_and(|(a, b)| a != b)
     }
 
     /// Whether it tells the keeper nothing that `earlier`, under the same bank reference, did not.
@@ -54,7 +129,8 @@ impl Sighting {
             a == b || a.is_empty() || b.is_empty() || is_other_kind && overlap()
         };
         self.may_be(earlier)
-            && (self.member.is_none() || earlier.member.is_some())
+            && !self.is_marked_apart(earlier)
+            && (self.member.is_none() || earlier.member.is_some() || !self.payout.is_empty())
             && agree(&self.name, &earlier.name)
             && agree(&self.text, &earlier.text)
     }
@@ -65,6 +141,10 @@ impl Sighting {
     }
 }
 
+fn agree(a: &str, b: &str) -> bool {
+    a == b || a.is_empty() || b.is_empty()
+}
+
 /// For each of `new`, the place of the one in `earlier` that it repeats. Both lists have one bank
 /// reference, and no earlier one is repeated twice.
 pub fn pair(new: &[Sighting], earlier: &[Sighting]) -> Vec<Option<usize>> {
@@ -72,7 +152,11 @@ pub fn pair(new: &[Sighting], earlier: &[Sighting]) -> Vec<Option<usize>> {
     for (place, sighting) in earlier.iter().enumerate() {
         free.entry(sighting.content()).or_default().push(place);
     }
-    let mut pairs: Vec<_> = new.iter().map(|it| free.get_mut(&it.content())?.pop()).collect();
+    let mut pairs = Vec::from_iter(new.iter().map(|it| {
+        let equals = free.get_mut(&it.content())?;
+        let found = equals.iter().position(|&place| !it.is_marked_apart(&earlier[place]))?;
+        Some(equals.remove(found))
+    }));
     let mut free: Vec<usize> = free.into_values().flatten().collect();
     for (sighting, pair) in new.iter().zip(&mut pairs).filter(|(_, pair)| pair.is_none()) {
         let found = free.iter().position(|&it| sighting.repeats(&earlier[it]));
@@ -87,7 +171,7 @@ mod tests {
 
     fn seen(text: &str, member: Option<u8>) -> Sighting {
         let transfer = Transfer { amount: Amount(5), text: text.into(), ..Transfer::default() };
-        Sighting::new(&Entry::default(), &transfer, member.map(|it| Account([it; 32])))
+        Sighting::new(&Entry::default(), &transfer, member.map(|it| Account([it; 32])), "")
     }
 
     #[test]

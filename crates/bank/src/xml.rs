@@ -78,6 +78,18 @@ pub(crate) fn walk(
     }
 }
 
+/// Reads a `CdtDbtInd`.
+pub(crate) fn is_credit(text: &str) -> Option<bool> {
+    ["CRDT", "DBIT"].contains(&text).then_some(text == "CRDT")
+}
+
+/// The day of a date or a time, as `2027-01-31`. It is empty if `text` is.
+pub(crate) fn day(text: &str) -> Result<String, String> {
+    let day = text.get(..10).unwrap_or(text);
+    let shape = day.replace(|it: char| it.is_ascii_digit(), "0");
+    (day.is_empty() || shape == "0000-00-00").then(|| day.into()).ok_or(format!("{text:?} is no date"))
+}
+
 fn currency_of(tag: &BytesStart) -> Result<String, String> {
     let attribute = tag.try_get_attribute("Ccy").map_err(malformed)?;
     Ok(attribute.map(|it| it.value.into_owned()).unwrap_or_default())

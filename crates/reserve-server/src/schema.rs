@@ -9,10 +9,10 @@ use crate::{
 };
 
 /// The version of the tables, and of the encodings in them. SQLite keeps it as `user_version`.
-pub(crate) const VERSION: u32 = 9;
+pub(crate) const VERSION: u32 = 10;
 
 /// The earlier versions that were released.
-const RELEASED: [u32; 5] = [0, 5, 6, 7, 8];
+const RELEASED: [u32; 6] = [0, 5, 6, 7, 8, 9];
 
 /// Each part makes its tables if they are missing, so a table that starts empty needs no migration.
 const PARTS: &[&str] = &[
@@ -100,6 +100,12 @@ const DROP_BEFORE_9: &str = "
     DROP TABLE IF EXISTS refusals_by_payer;
 ";
 
+/// These indexes lack the day.
+const DROP_BEFORE_10: &str = "
+    DROP INDEX IF EXISTS bank_sightings_by_member;
+    DROP INDEX IF EXISTS bank_sightings_by_payer;
+";
+
 /// The version of a database that this program cannot open. It writes nothing.
 pub(crate) fn foreign_version(connection: &Connection) -> Result<Option<u32>> {
     Ok(version(connection)?.filter(|it| *it != VERSION && !RELEASED.contains(it)))
@@ -131,6 +137,7 @@ pub(crate) fn migrate(tables: &Tables, identity: &PublicKey) -> Result<()> {
     }
     if found != Some(VERSION) {
         connection.execute_batch(DROP_BEFORE_9)?;
+        connection.execute_batch(DROP_BEFORE_10)?;
         copies::add_checksum(connection)?;
         connection.pragma_update(None, "user_version", VERSION)?;
     }

@@ -9,7 +9,9 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use harbormint_bank::{
-    Party, camt, currency,
+    Party, Transfer,
+    balance::Closing,
+    camt, currency,
     orders::{Books, Decision, Item, Order, Outcome, Tally},
     pain, reference,
 };
@@ -51,7 +53,7 @@ pub enum Command {
     Import(Statement),
     /// List the transfers that matched nobody, and the payouts that the bank has yet to book.
     Unmatched(Options),
-    /// Credit a transfer that matched nobody to a member.
+    /// Say whose money something is that `unmatched` lists. A credit goes to them, and a reversal undoes theirs.
     Assign {
         /// What `unmatched` calls it.
         id: String,
@@ -64,6 +66,19 @@ pub enum Command {
     SendBack(Listed),
     /// Take a transfer off the list that is no member's, such as the bank's fee.
     Dismiss(Listed),
+    /// Say which payouts a debit has made, if the bank's files do not.
+    Book {
+        /// What `unmatched` calls the debit.
+        id: String,
+        /// The ids of the payouts, or the name of an export for all of its open ones.
+        #[arg(required_unless_present = "none")]
+        payouts: Vec<String>,
+        /// It has made none, so that they can be cancelled.
+        #[arg(long, conflicts_with = "payouts")]
+        none: bool,
+        #[command(flatten)]
+        options: Options,
+    },
     /// Print a pain.001 file that pays what members have cashed out.
     Export {
         /// Your name for this file, such as today's date. The same name prints the same file again.
@@ -151,7 +166,15 @@ impl Command {
                 (Order::Connect(Party::new(iban, name)?), "The reserve has its bank account.")
             }
             Self::Assign { id, account, .. } => {
-                (settle(id, Decision::Assign(account.0)), "It is credited.")
+                let order = match id.parse() {
+                    Ok(Address(address)) => Order::Release { address, member: account.0 },
+                    Err(_) => settle(id, Decision::Assign(account.0)),
+                };
+                (order, "It is assigned.")
+            }
+            Self::Book { id, payouts, .. } => {
+                let payouts = payouts.iter().map(|it| it.trim().into()).collect();
+                (Order::Book { id: tidy(id), payouts }, "It is booked, and off the list.")
             }
             Self::SendBack(it) => {
                 (settle(&it.id, Decision::SendBack), "It goes back with the next export.")
@@ -170,6 +193,7 @@ impl Command {
             Self::Bank { options, .. }
             | Self::Enrol { options, .. }
             | Self::Assign { options, .. }
+            | Self::Book { options, .. }
             | Self::Export { options, .. }
             | Self::ResumeExports { options, .. }
             | Self::Unmatched(options) => options,
@@ -184,20 +208,18 @@ impl Session<'_> {
         entry::send(self.keeper, &self.status, self.is_replay, order).await
     }
 
-    async fn books(&self, date: &str) -> Result<(Party, Books)> {
-        let Outcome::Books(mut books) = self.send(Order::Review { date: date.into() }).await?
-        else {
-            bail!(OTHER_ANSWER)
-        };
-        let account = books.account.take();
-        Ok((
-            account.context("the reserve has no bank account: run `harbormint reserve bank`")?,
-            books,
-        ))
+    async fn account(&self) -> Result<Party> {
+        let Outcome::Account(account) = self.send(Order::Account).await? else { bail!(OTHER_ANSWER) };
+        Ok(account)
+    }
+
+    async fn books(&self) -> Result<Books> {
+        let Outcome::Books(books) = self.send(Order::Review).await? else { bail!(OTHER_ANSWER) };
+        Ok(books)
     }
 
     async fn enrol(&self, Address(member): Address, payee: Option<Party>) -> Result<()> {
-        let (Party { iban, name }, _) = self.books("").await?;
+        let Party { iban, name } = self.account().await?;
         let order = Order::Enrol { member, payee: payee.clone() };
         let Outcome::Enrolled { reference, cash_out } = self.send(order).await? else {
             bail!(OTHER_ANSWER)
@@ -211,8 +233,8 @@ impl Session<'_> {
     }
 
     /// Returns the file's closing balance.
-    async fn import(&self, file: &Path) -> Result<Option<(String, i128)>> {
-        let (account, _) = self.books("").await?;
+    async fn import(&self, file: &Path) -> Result<Option<Closing>> {
+        let account = self.account().await?;
         let read = || {
             anyhow::Ok(camt::read(BufReader::new(File::open(file)?), &account.iban, &self.unit)?)
         };
@@ -222,7 +244,7 @@ impl Session<'_> {
         while entries.peek().is_some() {
             let (mut part, mut transfers) = (Vec::new(), 0);
             while let Some(entry) = entries.next_if(|_| transfers < CALL_TRANSFERS) {
-                transfers += entry.transfers.len();
+                transfers += entry.size();
                 part.push(entry);
             }
             let Outcome::Imported(tally) = self.send(Order::Import(part)).await? else {
@@ -232,11 +254,18 @@ impl Session<'_> {
             all.paid += tally.paid;
             all.unmatched += tally.unmatched;
             all.known += tally.known;
+            all.reversed += tally.reversed;
         }
-        let Tally { credited, paid, unmatched, known } = all;
+        if let Some(closing) = history.closing.clone() {
+            self.send(Order::Close(closing)).await?;
+        }
+        let Tally { credited, paid, unmatched, known, reversed } = all;
         say(&format!(
             "Credited: {credited}. Payouts booked: {paid}. Unmatched: {unmatched}. Imported before: {known}."
         ))?;
+        if reversed > 0 {
+            say(&format!("Not credited, since the bank has reversed them: {reversed}."))?;
+        }
         if unmatched > 0 {
             say("`harbormint reserve unmatched` lists what matched nobody.")?;
         }
@@ -244,15 +273,17 @@ impl Session<'_> {
     }
 
     async fn list(&self) -> Result<()> {
-        let (_, Books { unmatched_count, unmatched, payouts, without_payee, waiting_debits, .. }) =
-            self.books("").await?;
+        let books = self.books().await?;
+        let Books { unmatched_count, unmatched, payouts, without_payee, waiting_debits, .. } = books;
         say(&format!("Unmatched: {unmatched_count}."))?;
-        for Item { id, date, is_credit, transfer, reason } in &unmatched {
+        for Item { id, date, is_credit, transfer, reason, shown, .. } in &unmatched {
             let way = if *is_credit { "from" } else { "paid to" };
-            say(&format!(
-                "{id} {date} {} {way} {:?} {} {:?}: {reason}.",
-                transfer.amount, transfer.name, transfer.iban, transfer.text
-            ))?;
+            let tell = |Transfer { amount, name, iban, text, .. }: &Transfer| {
+                format!("{amount} {way} {name:?} {iban} {text:?}")
+            };
+            let shown = Vec::from_iter(shown.iter().map(tell)).join(", ");
+            let shown = if shown.is_empty() { shown } else { format!(" The file shows {shown}.") };
+            say(&format!("{id} {date} {}: {reason}.{shown}", tell(transfer)))?;
         }
         if unmatched_count > unmatched.len() as u64 {
             say("The rest are shown once these are settled.")?;
@@ -262,10 +293,18 @@ impl Session<'_> {
             .into_iter()
             .filter(|it| waiting_debits.iter().all(|debit| debit.account != it.0))
         {
+            let way_out = match books.is_successor {
+                true => "If that address is older than the reserve's key, see \"After a lost key\" in docs/bank.md",
+                false => "It is exported once its member has entered that IBAN and name in their wallet again",
+            };
+            let address = Address(account);
+            say(&format!("{address} holds {amount} for an IBAN that the reserve has lost. {way_out}."))?;
+        }
+        for it in &books.inherited {
             say(&format!(
-                "{} holds {amount} for an IBAN that the reserve has lost. It is exported once its \
-                 member has entered that IBAN and name in their wallet again.",
-                Address(account)
+                "{} {} to {:?} {}: exported under the lost key, and no account is debited for it. See \
+                 \"After a lost key\" in docs/bank.md.",
+                it.id, it.amount, it.payee.name, it.payee.iban
             ))?;
         }
         payouts.iter().try_for_each(|it| {
@@ -317,12 +356,13 @@ impl Session<'_> {
 
     async fn reconcile(&self, file: &Path) -> Result<()> {
         let closing = self.import(file).await?;
-        let (date, balance) =
+        let Closing { date, amount, .. } =
             closing.context("the file has no closing balance: give a camt.053")?;
-        let (_, Books { supply, under_way, later, .. }) = self.books(&date).await?;
-        let spare = balance + later - i128::from(supply.0) - i128::from(under_way.0);
+        let Books { supply, under_way, at_bank, .. } = self.books().await?;
+        let (balance, at_bank) = (i128::from(amount), at_bank.context(OTHER_ANSWER)?);
+        let spare = at_bank - i128::from(supply.0) - i128::from(under_way.0);
         say(&format!("At the bank on {date}: {}", signed(balance)))?;
-        say(&format!("Booked since: {}", signed(later)))?;
+        say(&format!("Booked since: {}", signed(at_bank - balance)))?;
         say(&format!("In all accounts, with what is unmatched: {supply}"))?;
         say(&format!("Exported, and not booked yet: {under_way}"))?;
         ensure!(spare >= 0, "the bank holds {} less than the reserve owes", signed(-spare));

@@ -1,23 +1,52 @@
-//! Enters each of the bank's entries once. Whatever is in doubt is listed for the keeper, and not credited.
+//! Enters each of the bank's entries once, however many files show it.
 
 use harbormint_bank::{
-    Entry, Party, Transfer,
-    orders::{Decision, Item, Outcome, Tally},
+    Entry, Party, Payout, Reversal, Transfer,
+    orders::{Decision, Outcome, Tally},
     reference,
-    sighting::Sighting,
+    sighting::{Likeness, Sighting},
 };
 use harbormint_protocol::{Account, Amount};
-use harbormint_reserve::Direction::{Credit, Debit};
 use rusqlite::Result;
 
-use super::{from_json, json, refused};
+use super::{long_code, refused};
 use crate::book::Book;
 
-const NO_MEMBER: &str = "it has no member's reference";
 const UNNAMED: &str = "the bank gave it no reference of its own, so it may repeat another entry";
 const REUSED: &str = "an entry with another date or amount has the same bank reference";
 const HIDDEN: &str = "an entry with the same bank reference did not show this transfer";
 const LOOK_ALIKE: &str = "another file had a transfer like it, under another bank reference";
+
+/// A transfer, with what the books know of it.
+pub(super) struct Arrival<'a> {
+    pub entry: &'a Entry,
+    pub transfer: &'a Transfer,
+    /// The members whose references it has.
+    pub members: Vec<Account>,
+    /// The payouts that it makes or brings back.
+    pub payouts: Vec<Payout>,
+    /// Its member is the one whose money it is, if that is clear.
+    pub sighting: Sighting,
+    /// Why it may be a second sight of another transfer.
+    pub doubt: Option<&'static str>,
+}
+
+/// What has become of a new transfer.
+pub(super) enum Fate {
+    Credited,
+    /// A reversal has met it, so nobody gets it.
+    Reversed,
+    /// It has made this many payouts that were open.
+    Paid(u64),
+    Listed(String),
+}
+
+impl Arrival<'_> {
+    /// Whether the bank says that it undoes an earlier transfer.
+    pub fn is_undoing(&self) -> bool {
+        self.entry.reversal.is_some() || self.transfer.is_return
+    }
+}
 
 impl Book {
     pub(super) fn import(&mut self, account: &Party, entries: Vec<Entry>) -> Result<Outcome> {
@@ -28,183 +57,190 @@ impl Book {
         if !self.has_room_for(entries.iter().map(sum).sum())? {
             return Ok(refused("the reserve cannot hold that much"));
         }
-        // A known transfer that this report shows too is not what a new one repeats. So those go first.
-        let (mut known, mut new) = (Vec::new(), Vec::new());
+        // A known transfer that this file shows too is not what a new one repeats. So those go first.
+        let mut queue = Vec::new();
         for entry in &entries {
             let id = self.secret_hash("entry", &(&account.iban, entry.is_credit, &entry.reference));
             let query = "SELECT 1 FROM bank_entries WHERE id = ?";
-            let is_known = self.tables.0.prepare_cached(query)?.exists([id])?;
-            if is_known { &mut known } else { &mut new }.push((id, entry));
+            queue.push((!self.tables.0.prepare_cached(query)?.exists([id])?, id, entry));
         }
+        queue.sort_by_key(|(is_new, _, entry)| (*is_new, entry.turn()));
         let mut tally = Tally::default();
-        for (id, entry) in known.into_iter().chain(new) {
-            self.enter(id, entry, entry.is_unnamed.then_some(UNNAMED), &mut tally)?;
+        for (_, id, entry) in queue {
+            self.enter(account, id, entry, entry.is_unnamed.then_some(UNNAMED), &mut tally)?;
         }
         Ok(Outcome::Imported(tally))
     }
 
+    /// Enters whatever of `entry` is not known under `id`, the hash of its bank reference.
     fn enter(
         &mut self,
+        account: &Party,
         id: [u8; 32],
         entry: &Entry,
         doubt: Option<&'static str>,
         tally: &mut Tally,
     ) -> Result<()> {
-        let amount = entry.amount.0.cast_signed() * if entry.is_credit { 1 } else { -1 };
+        let arrivals = entry.transfers.iter().map(|it| self.arrival(entry, it, doubt));
+        let arrivals = arrivals.collect::<Result<Vec<_>>>()?;
+        let signed = |is_credit| entry.amount.0.cast_signed() * if is_credit { 1 } else { -1 };
         let query = "SELECT date, amount, lump_sum FROM bank_entries WHERE id = ?";
         let known: Option<(String, i64, Option<String>)> =
             self.tables.read(query, [id], |row| row.try_into())?;
-        if let Some((known_date, known_amount, lump_sum)) = known {
-            if (&known_date, known_amount) != (&entry.date, amount) {
-                let id = self.secret_hash("reused", &(id, &entry.date, amount));
-                return self.enter(id, entry, Some(REUSED), tally);
-            }
-            // Its transfers take the place of a lump sum, unless the keeper has decided about that.
-            let is_replaced = match lump_sum.filter(|_| !entry.is_lump_sum()) {
-                Some(item) if self.decision(&item)? == Some(None) => {
-                    self.forget_sighting(&item)?;
-                    matches!(self.settle(&item, Decision::Dismiss)?, Outcome::Done)
-                }
-                _ => false,
-            };
-            if !is_replaced {
-                let transfers = self.unseen(id, entry)?;
-                tally.known += (entry.transfers.len() - transfers.len()) as u64;
-                if transfers.is_empty() {
-                    return Ok(());
-                }
-                let id = self.secret_hash("hidden", &(id, &transfers));
-                let amount = Amount(transfers.iter().map(|it| it.amount.0).sum());
-                let rest = Entry { amount, transfers, ..entry.clone() };
-                return self.enter(id, &rest, Some(HIDDEN), tally);
+        let is_credit = self.is_money_in(entry, &arrivals)?;
+        let Some((date, amount, lump_sum)) = known else {
+            self.note_stated(id, entry)?;
+            return self.enter_new(id, entry, is_credit, arrivals, false, tally);
+        };
+        let is_proved = matches!(entry.reversal, Some(Reversal::AsWritten | Reversal::Opposite));
+        let is_same_amount = amount == signed(is_credit) || !is_proved && amount == -signed(is_credit);
+        if amount.unsigned_abs() == entry.amount.0 {
+            self.note_stated(id, entry)?;
+        }
+        if date != entry.date || !is_same_amount {
+            let id = self.secret_hash("reused", &(id, &entry.date, signed(is_credit)));
+            return self.enter(account, id, entry, Some(REUSED), tally);
+        }
+        let is_credit = amount == signed(true);
+        if let Some(item) = lump_sum.filter(|_| !entry.is_lump_sum())
+            && self.retire_sum(&item, is_credit)?
+        {
+            return self.enter_new(id, entry, is_credit, arrivals, true, tally);
+        }
+        let mut transfers = Vec::new();
+        let items = self.recognize(account, id, entry, is_credit, &arrivals)?;
+        for (arrival, item) in arrivals.iter().zip(items) {
+            match item {
+                Some(item) => self.learn(&item, arrival, is_credit, tally)?,
+                None => transfers.push(arrival.transfer.clone()),
             }
         }
+        if transfers.is_empty() {
+            return Ok(());
+        }
+        let told = transfers.iter();
+        let told = told.map(|it| (it.amount, &it.name, &it.iban, &it.text, &it.ids, &it.end_to_end_id));
+        let id = self.secret_hash("hidden", &(id, Vec::from_iter(told)));
+        let amount = Amount(transfers.iter().map(|it| it.amount.0).sum());
+        self.enter(account, id, &Entry { amount, transfers, ..entry.clone() }, Some(HIDDEN), tally)
+    }
+
+    /// With `is_detail`, these transfers take the place of a sum that was entered before.
+    fn enter_new(
+        &mut self,
+        id: [u8; 32],
+        entry: &Entry,
+        is_credit: bool,
+        arrivals: Vec<Arrival>,
+        is_detail: bool,
+        tally: &mut Tally,
+    ) -> Result<()> {
         let mut lump_sum = None;
-        for (index, transfer) in (0u32..).zip(&entry.transfers) {
-            let digest = self.secret_hash("item", &(id, entry.is_lump_sum(), index));
-            let item = long_code(digest);
-            let reason = match entry.is_credit {
-                true => self.credit(id, &item, entry, transfer, doubt)?,
-                false => self.note_booked(transfer)?,
+        for (index, mut arrival) in (0u32..).zip(arrivals) {
+            let item = self.item_name(id, entry, index);
+            if arrival.doubt.is_none() && self.has_look_alike(entry, is_credit, &arrival.sighting)? {
+                arrival.doubt = Some(LOOK_ALIKE);
+            }
+            let fate = match is_credit {
+                true => self.credit(&item, &arrival)?,
+                false => self.debit(&item, &arrival, is_detail, tally)?,
             };
-            match reason {
-                None if entry.is_credit => tally.credited += 1,
-                None => tally.paid += 1,
-                Some(reason) => {
+            // One that is listed is recorded too, since the keeper may assign it.
+            self.record_sighting(id, &item, entry, is_credit, &arrival.sighting)?;
+            let is_unclear = matches!(fate, Fate::Listed(_)) || arrival.payouts.len() > 1;
+            lump_sum = (is_unclear && entry.is_lump_sum()).then(|| item.clone());
+            match fate {
+                Fate::Credited => tally.credited += 1,
+                Fate::Reversed => tally.reversed += 1,
+                Fate::Paid(0) => tally.known += 1,
+                Fate::Paid(count) => tally.paid += count,
+                Fate::Listed(reason) => {
                     tally.unmatched += 1;
-                    lump_sum = entry.is_lump_sum().then(|| item.clone());
-                    let (date, transfer) = (entry.date.clone(), transfer.clone());
-                    let (is_credit, reason) = (entry.is_credit, reason.into());
-                    self.list(&Item { id: item, date, is_credit, transfer, reason })?;
+                    self.list(&self.item_for(&item, &arrival, is_credit, reason)?)?;
                 }
             }
         }
+        let amount = entry.amount.0.cast_signed() * if is_credit { 1 } else { -1 };
         let insert = "REPLACE INTO bank_entries VALUES (?, ?, ?, ?)";
         self.tables.write(insert, (id, &entry.date, amount, lump_sum))
     }
 
-    /// The credits in `entry` that its bank reference, whose hash is `id`, has not stood for yet.
-    fn unseen(&self, id: [u8; 32], entry: &Entry) -> Result<Vec<Transfer>> {
-        if !entry.is_credit {
-            return Ok(Vec::new());
-        }
-        let sight = |it| Ok(Sighting::new(entry, it, self.owner(it)?.ok()));
-        let sightings = entry.transfers.iter().map(sight).collect::<Result<Vec<_>>>()?;
-        let are_known = self.recognize(id, entry, &sightings)?;
-        let transfers = entry.transfers.iter().zip(are_known);
-        Ok(transfers.filter(|(_, is_known)| !is_known).map(|(it, _)| it.clone()).collect())
-    }
-
-    /// Credits the member whom `transfer` is for, or returns why not.
-    fn credit(
+    /// Takes what this file adds about the known transfer `item`.
+    fn learn(
         &mut self,
-        id: [u8; 32],
         item: &str,
-        entry: &Entry,
-        transfer: &Transfer,
-        doubt: Option<&'static str>,
-    ) -> Result<Option<&'static str>> {
-        self.note_returned(transfer)?;
-        let owner = self.owner(transfer)?;
-        // One that is listed is recorded too, since the keeper may assign it.
-        let sighting = Sighting::new(entry, transfer, owner.ok());
-        let is_look_alike = self.has_look_alike(entry, &sighting)?;
-        self.record_sighting(id, item, entry, &sighting)?;
-        match doubt.or(is_look_alike.then_some(LOOK_ALIKE)).map_or(owner, Err) {
-            Ok(member) => {
-                self.post(Credit, member, transfer.amount, ("entry", item)).map(|()| None)
-            }
-            Err(reason) => Ok(Some(reason)),
-        }
+        arrival: &Arrival,
+        is_credit: bool,
+        tally: &mut Tally,
+    ) -> Result<()> {
+        self.add_shown(item, &arrival.entry.shown)?;
+        let booked = match is_credit {
+            true => self.note_returned(arrival).map(|()| 0)?,
+            false => self.book_late(item, arrival)?,
+        };
+        tally.paid += booked;
+        tally.known += u64::from(booked == 0);
+        Ok(())
     }
 
-    fn owner(&self, transfer: &Transfer) -> Result<Result<Account, &'static str>> {
-        // A payout that came back goes to the member's own account, or it would be paid out again.
-        if let Some((payout, state)) = self.payout_named_in(transfer)? {
-            let member = self.member_behind(payout.source)?.filter(|_| state != "cancelled");
-            return Ok(member.ok_or("it is a transfer of the reserve's that came back"));
+    /// Makes way for the transfers of the sum `item`, unless the keeper has disposed of its money.
+    fn retire_sum(&mut self, item: &str, is_credit: bool) -> Result<bool> {
+        match (self.decision(item)?, is_credit) {
+            (Some(None), true) => drop(self.settle(item, Decision::Dismiss)?),
+            (_, true) | (Some(Some(Decision::Assign(_))), false) => return Ok(false),
+            (_, false) => self.decide(item, Some(Decision::Booked))?,
         }
+        self.close_reversal(item)?;
+        self.forget_sighting(item).map(|()| true)
+    }
+
+    fn arrival<'a>(
+        &mut self,
+        entry: &'a Entry,
+        transfer: &'a Transfer,
+        doubt: Option<&'static str>,
+    ) -> Result<Arrival<'a>> {
         let references = reference::find(&transfer.text);
         let members = references.iter().filter_map(|it| self.member_with(it).transpose());
-        Ok(match members.collect::<Result<Vec<_>>>()?[..] {
-            [member] => Ok(member),
-            [] => Err(NO_MEMBER),
-            _ => Err("it has the references of several members"),
-        })
-    }
-
-    fn list(&mut self, item: &Item) -> Result<()> {
-        if item.is_credit {
-            let account = self.suspense_account(&item.id);
-            self.post(Credit, account, item.transfer.amount, ("entry", &item.id))?;
+        let members = members.collect::<Result<Vec<_>>>()?;
+        for part in entry.shown.iter().chain([transfer]) {
+            self.recall(part)?;
         }
-        if item.reason == NO_MEMBER {
-            self.await_member(item)?;
+        if !entry.is_credit && entry.reversal.is_none() {
+            let parts = if entry.shown.is_empty() { std::slice::from_ref(transfer) } else { &entry.shown };
+            parts.iter().try_for_each(|it| self.inherit(it))?;
         }
-        let insert = "INSERT OR IGNORE INTO bank_unmatched VALUES (?, ?, ?, NULL)";
-        self.tables.write(insert, (&item.id, item.is_credit, json(item)))
-    }
-
-    /// `None` for an item that was never listed.
-    fn decision(&self, item: &str) -> Result<Option<Option<String>>> {
-        let query = "SELECT decision FROM bank_unmatched WHERE id = ?";
-        self.tables.read(query, [item], |row| row.get(0))
-    }
-
-    pub(super) fn settle(&mut self, id: &str, decision: Decision) -> Result<Outcome> {
-        let query = "SELECT item FROM bank_unmatched WHERE id = ?";
-        let Some(item) = self.tables.read(query, [id], from_json::<Item>)? else {
-            return Ok(refused("`harbormint reserve unmatched` lists no such id"));
+        let mut payouts = self.payouts_named(entry, transfer)?;
+        // A member who pays in may quote a payout's id beside their reference.
+        if entry.is_credit && entry.reversal.is_none() && !transfer.is_return && !members.is_empty() {
+            payouts.retain(|it| transfer.ids.contains(&it.id));
+        }
+        let (member, payout) = match (&payouts[..], &members[..]) {
+            ([payout], _) => (self.member_behind(payout.source)?, payout.id.as_str()),
+            ([], [member]) => (Some(*member), ""),
+            _ => (None, ""),
         };
-        match self.decision(id)?.flatten() {
-            Some(made) if made == json(&decision) => return Ok(Outcome::Done),
-            Some(_) => return Ok(refused("it has been settled in another way")),
-            None => {}
-        }
-        let (account, Transfer { amount, iban, name, .. }) =
-            (self.suspense_account(id), item.transfer);
-        let held = self.tables.balance(account)?.min(amount);
-        match decision {
-            Decision::Dismiss if held == Amount::ZERO => {}
-            Decision::Dismiss => self.post(Debit, account, held, ("settled", id))?,
-            _ if held < amount => return Ok(refused("it is a debit, or its money is gone")),
-            Decision::Assign(member) => {
-                self.post(Debit, account, amount, ("settled", id))?;
-                self.post(Credit, member, amount, ("settled", id))?;
-            }
-            Decision::SendBack if Party::new(&iban, &name).is_err() => {
-                return Ok(refused("the bank has not told the payer's name and IBAN"));
-            }
-            Decision::SendBack => {}
-        }
-        let update = "UPDATE bank_unmatched SET decision = ? WHERE id = ?";
-        self.tables.write(update, (json(&decision), id)).map(|()| Outcome::Done)
+        let sighting = Sighting::new(entry, transfer, member, payout);
+        Ok(Arrival { entry, transfer, members, payouts, sighting, doubt })
     }
-}
 
-/// A name that no two of billions share.
-pub(super) fn long_code(mut digest: [u8; 32]) -> String {
-    let first = reference::code(digest);
-    digest.reverse();
-    first + &reference::code(digest)
+    /// Where no balances tell, a reversal that may undo a credit is taken to have done so.
+    fn is_money_in(&self, entry: &Entry, arrivals: &[Arrival]) -> Result<bool> {
+        match entry.reversal {
+            Some(Reversal::Opposite) => return Ok(!entry.is_credit),
+            Some(Reversal::Unproved) if entry.is_credit => {}
+            _ => return Ok(entry.is_credit),
+        }
+        for arrival in arrivals.iter().filter(|it| it.payouts.is_empty()) {
+            let credits = self.credits_like(&arrival.sighting)?;
+            if !arrival.members.is_empty() || credits.iter().any(|it| it.likeness > Likeness::Amount) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    pub(super) fn item_name(&self, id: [u8; 32], entry: &Entry, index: u32) -> String {
+        long_code(self.secret_hash("item", &(id, entry.is_lump_sum(), index)))
+    }
 }

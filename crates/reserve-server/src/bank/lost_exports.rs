@@ -17,6 +17,14 @@ const SOURCE_LENGTH: usize = 20;
 const SERIAL_LENGTH: usize = 7;
 const CHECK_LENGTH: usize = 6;
 
+/// The name of the export for a payout that was entered from a file.
+pub(super) const RECALLED: &str = "before the restore";
+
+/// The part of a payout's id that names its source.
+pub(super) fn source_name(id: &str) -> &str {
+    id.get(2..2 + SOURCE_LENGTH).unwrap_or_default()
+}
+
 impl Book {
     /// An id that no payout has, for one from the [holding account](Book::holding_account) `source`.
     pub(super) fn new_payout_id(&self, source: &str, amount: Amount) -> Result<String> {
@@ -33,24 +41,29 @@ impl Book {
 
     /// Enters `transfer` as exported, if it is a payout of this reserve's that the folder lacks.
     pub(super) fn recall(&mut self, transfer: &Transfer) -> Result<()> {
-        let Some((id, source)) = self.own_id(transfer) else { return Ok(()) };
+        let Some(id) = self.own_id(transfer) else { return Ok(()) };
         if self.payout(id)?.is_some() {
             return Ok(());
         }
-        let (source, amount) = (self.holding_account(source), transfer.amount);
+        let (source, amount) = (self.holding_account(source_name(id)), transfer.amount);
         // The redemption that brought the money may be lost too, until the mint has it paid again.
         self.owe(self.adjustment(Debit, source, amount, ("payout", id))?)?;
         let payee = Party { iban: transfer.iban.clone(), name: transfer.name.clone() };
-        let batch = "before the restore".into();
+        let batch = RECALLED.into();
         self.add_payout(&Payout { id: id.into(), batch, source, payee, amount })
     }
 
     /// [`Self::recall`] for the transfers of a pain.001 file.
     pub(super) fn recall_file(&mut self, transfers: &[Transfer]) -> Result<Outcome> {
-        if !transfers.iter().all(|it| self.own_id(it).is_some()) {
-            return Ok(refused("this reserve has not written that file, or it was edited"));
+        for transfer in transfers.iter().filter(|it| self.own_id(it).is_none()) {
+            let id = self.foreign_id(transfer);
+            let known = id.as_ref().map_or(Ok(None), |it| self.payout(it))?;
+            if id.is_none() || known.is_some_and(|it| it.0.amount != transfer.amount) {
+                return Ok(refused("this reserve has not written that file, or it was edited"));
+            }
         }
-        transfers.iter().try_for_each(|it| self.recall(it)).map(|()| Outcome::Done)
+        let enter = |it| self.recall(it).and_then(|()| self.inherit(it));
+        transfers.iter().try_for_each(enter).map(|()| Outcome::Done)
     }
 
     /// The refusal of an export, unless the folder is known to have all exports of `lineage`.
@@ -73,7 +86,9 @@ impl Book {
     }
 
     /// Takes the keeper's word that the folder has been shown all exports.
-    pub(super) fn resume_exports(&self, lineage: &Lineage) -> Result<Outcome> {
+    pub(super) fn resume_exports(&mut self, lineage: &Lineage) -> Result<Outcome> {
+        self.cover_sent_back()?;
+        self.cover_cash_outs()?;
         let replace = "REPLACE INTO bank_exports_known VALUES (1, ?)";
         self.tables.write(replace, [lineage.to_bytes()]).map(|()| Outcome::Done)
     }
@@ -83,12 +98,11 @@ impl Book {
         self.tables.write("REPLACE INTO bank_exports_known VALUES (1, x'')", ())
     }
 
-    /// The id of `transfer` that this reserve has made for its amount, and the source that it names.
-    fn own_id<'a>(&self, transfer: &'a Transfer) -> Option<(&'a str, &'a str)> {
-        transfer.ids.iter().find_map(|id| {
-            let unchecked = id.get(..2 + SOURCE_LENGTH + SERIAL_LENGTH)?;
-            (self.with_check(unchecked, transfer.amount) == *id)
-                .then_some((id.as_str(), id.get(2..2 + SOURCE_LENGTH)?))
+    /// The id of `transfer` that this reserve has made for its amount.
+    pub(super) fn own_id<'a>(&self, transfer: &'a Transfer) -> Option<&'a str> {
+        transfer.ids.iter().chain(&transfer.mentions).map(String::as_str).find(|id| {
+            let unchecked = id.get(..2 + SOURCE_LENGTH + SERIAL_LENGTH);
+            unchecked.is_some_and(|it| self.with_check(it, transfer.amount) == *id)
         })
     }
 

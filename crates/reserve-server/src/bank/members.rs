@@ -7,13 +7,13 @@
 use harbormint_bank::{
     Party, currency,
     orders::{Decision, Item, Outcome},
-    reference,
+    reference, sepa,
 };
 use harbormint_protocol::{Account, Amount, Unit};
 use harbormint_reserve::{BankAccount, CashOut, Enrolled, Enrolment, Holding, Rejection};
 use rusqlite::Result;
 
-use super::{incoming::long_code, json, refused};
+use super::{json, long_code, refused};
 use crate::book::{Answer, Book};
 
 pub(crate) const SCHEMA: &str = "
@@ -46,6 +46,9 @@ impl Book {
         if self.is_mint(member) || Holding::of(member).is_some() {
             return Ok(refused("that is no member's account"));
         }
+        if let Some(objection) = payee.as_ref().map_or(Ok(None), |it| self.objection_to(it))? {
+            return Ok(Outcome::Refused(objection));
+        }
         let Some(reference) = self.add_member(member)? else {
             return Ok(refused("another member has this account's reference"));
         };
@@ -76,8 +79,8 @@ impl Book {
             None => {}
             Some(_) if bank.is_none() => objection = Some(NO_BANK.into()),
             Some(Err(why)) => objection = Some(why.to_string()),
-            Some(Ok(payee)) if bank.as_ref().is_some_and(|it| it.iban == payee.iban) => {
-                objection = Some("that is the reserve's own IBAN: give yours".into());
+            Some(Ok(payee)) if self.objection_to(&payee)?.is_some() => {
+                objection = self.objection_to(&payee)?;
             }
             Some(Ok(payee)) => {
                 let is_new = self.member_behind(self.cash_out_account(member, &payee))?.is_none();
@@ -97,6 +100,20 @@ impl Book {
             cash_out,
             objection,
         }))
+    }
+
+    /// Why no export can pay `payee`.
+    pub(super) fn objection_to(&self, payee: &Party) -> Result<Option<String>> {
+        if self.bank_account()?.is_some_and(|it| it.iban == payee.iban) {
+            return Ok(Some("that is the reserve's own IBAN".into()));
+        }
+        let is_sepa = self.unit().is_some_and(|it| sepa::applies(&it));
+        Ok(sepa::check(payee).err().filter(|_| is_sepa).map(|it| it.to_string()))
+    }
+
+    /// Leaves `item` to the keeper, whoever enrols.
+    pub(super) fn stop_awaiting(&self, item: &str) -> Result<()> {
+        self.tables.write("DELETE FROM bank_unclaimed WHERE item = ?", [item])
     }
 
     /// Has `item`, whose only fault is that nobody has its reference yet, wait for that member.

@@ -4,23 +4,31 @@
 //! Money that matched nobody, or waits to be paid out, is in accounts that no key owns. Only those are
 //! debited here, and guardians pin every step as they do any other movement.
 
+mod closings;
+mod credits;
+mod debits;
 mod incoming;
 mod lost_exports;
+mod lost_key;
 pub(crate) mod members;
 mod outgoing;
+mod payouts;
+mod reversals;
 mod server;
 mod sightings;
 pub(crate) mod statement;
 pub(crate) mod teller;
 #[cfg(test)]
 mod tests;
+mod unmatched;
 
 use borsh::BorshSerialize;
 use harbormint_bank::{
     Party,
-    orders::{Books, Call, Decision, Order, Outcome},
+    orders::{Books, Call, Order, Outcome},
+    reference,
 };
-use harbormint_protocol::{Account, Amount, Nonce, hash};
+use harbormint_protocol::{Account, Amount, Nonce, Unit, hash};
 use harbormint_reserve::{Adjustment, Direction, Holding, Movement, Rejection, limits::SUPPLY_MAX};
 use rusqlite::{Params, Result, Row, types::FromSqlError};
 use serde::{Serialize, de::DeserializeOwned};
@@ -52,14 +60,35 @@ pub(crate) const SCHEMA: &str = "
         sighting TEXT NOT NULL
     ) STRICT;
     CREATE INDEX IF NOT EXISTS bank_sightings_by_entry ON bank_sightings (entry);
-    CREATE INDEX IF NOT EXISTS bank_sightings_by_member ON bank_sightings (amount, member, report);
-    CREATE INDEX IF NOT EXISTS bank_sightings_by_payer
-        ON bank_sightings (amount, sighting ->> 'iban', report);
+    CREATE INDEX IF NOT EXISTS bank_sightings_by_member_and_day
+        ON bank_sightings (amount, member, date, report);
+    CREATE INDEX IF NOT EXISTS bank_sightings_by_payer_and_day
+        ON bank_sightings (amount, sighting ->> 'iban', date, report);
     CREATE TABLE IF NOT EXISTS bank_unmatched (
         id TEXT NOT NULL UNIQUE,
         is_credit INTEGER NOT NULL,
         item TEXT NOT NULL,
         decision TEXT
+    ) STRICT;
+    CREATE INDEX IF NOT EXISTS bank_unmatched_debits ON bank_unmatched (decision) WHERE NOT is_credit;
+    CREATE TABLE IF NOT EXISTS bank_reversals (
+        item TEXT PRIMARY KEY,
+        amount INTEGER NOT NULL,
+        member BLOB,
+        is_certain INTEGER NOT NULL,
+        sighting TEXT NOT NULL
+    ) STRICT, WITHOUT ROWID;
+    CREATE INDEX IF NOT EXISTS bank_reversals_by_amount ON bank_reversals (amount);
+    CREATE INDEX IF NOT EXISTS bank_reversals_by_member ON bank_reversals (member);
+    CREATE TABLE IF NOT EXISTS bank_stated (
+        id BLOB PRIMARY KEY,
+        is_in_balance INTEGER NOT NULL,
+        is_sum INTEGER NOT NULL
+    ) STRICT, WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS bank_closings (
+        iban TEXT NOT NULL,
+        date TEXT NOT NULL,
+        closing TEXT NOT NULL
     ) STRICT;
     CREATE TABLE IF NOT EXISTS bank_batches (
         name TEXT PRIMARY KEY,
@@ -76,6 +105,13 @@ pub(crate) const SCHEMA: &str = "
         payout TEXT NOT NULL,
         state TEXT NOT NULL CHECK (state IN ('exported', 'returned', 'booked', 'cancelled'))
     ) STRICT;
+    CREATE INDEX IF NOT EXISTS bank_payouts_by_batch ON bank_payouts (batch);
+    CREATE TABLE IF NOT EXISTS bank_summed (payout TEXT PRIMARY KEY) STRICT, WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS bank_inherited (
+        id TEXT PRIMARY KEY,
+        source BLOB,
+        is_dismissed INTEGER NOT NULL
+    ) STRICT, WITHOUT ROWID;
 ";
 
 impl Book {
@@ -94,7 +130,6 @@ impl Book {
         }
         let lineage = || lineage.expect("the caller has waited for it");
         Ok(Ok(match (call.order, self.bank_account()?) {
-            (Order::Review { date }, account) => Outcome::Books(self.books(account, &date)?),
             (Order::StandingBefore { time_s }, _) => self.standing_before(time_s)?,
             (Order::Lines { after }, _) => self.lines(after)?,
             (Order::Name(text), _) => {
@@ -112,8 +147,21 @@ impl Book {
             }
             (_, None) => refused("the reserve has no bank account: run `harbormint reserve bank`"),
             (Order::Enrol { member, payee }, _) => self.enrol(member, payee)?,
+            (Order::Account, Some(account)) => Outcome::Account(account),
+            (Order::Review, Some(account)) => Outcome::Books(self.books(&account)?),
             (Order::Import(entries), Some(account)) => self.import(&account, entries)?,
-            (Order::Settle { id, decision }, _) => self.settle(&id, decision)?,
+            (Order::Close(closing), Some(account)) => {
+                self.cover_sent_back()?;
+                self.note_closing(&account, &closing)?
+            }
+            (Order::Settle { id, decision }, _) => {
+                match self.settle_inherited(&id, decision, call.is_replay)? {
+                    Some(outcome) => outcome,
+                    None => self.settle(&id, decision)?,
+                }
+            }
+            (Order::Book { id, payouts }, _) => self.book_by_hand(&id, &payouts)?,
+            (Order::Release { address, member }, _) => self.release(address, member)?,
             (Order::Export { name, created, step }, Some(payer)) => {
                 match self.doubt_about_exports(&lineage())? {
                     Some(refusal) => refusal,
@@ -130,40 +178,31 @@ impl Book {
         self.tables.read("SELECT party FROM bank_account", (), from_json)
     }
 
-    fn books(&self, account: Option<Party>, date: &str) -> Result<Books> {
-        let sum = |query, values: &[&str]| -> Result<i128> {
-            let mut query = self.tables.0.prepare(query)?;
-            let rows =
-                query.query_map(rusqlite::params_from_iter(values), |it| it.get::<_, i64>(0));
-            rows?.map(|it| it.map(i128::from)).sum()
-        };
-        let count = |sum: i128| u64::try_from(sum).unwrap_or(u64::MAX);
-        let under_way =
-            sum("SELECT amount FROM bank_payouts WHERE state IN ('exported', 'returned')", &[])?;
-        // A credit that the keeper has dismissed may only repeat another.
-        let dismissed =
-            "SELECT amount FROM bank_sightings JOIN bank_unmatched ON id = bank_sightings.item
-             WHERE date > ? AND decision = ?";
-        let later = sum("SELECT amount FROM bank_entries WHERE date > ?", &[date])?
-            - sum(dismissed, &[date, &json(&Decision::Dismiss)])?;
-        let unmatched =
-            "SELECT item FROM bank_unmatched WHERE decision IS NULL ORDER BY rowid LIMIT 1000";
-        let payouts =
-            "SELECT payout FROM bank_payouts WHERE state = 'exported' ORDER BY rowid LIMIT 1000";
+    fn unit(&self) -> Option<Unit> {
+        self.federations().next()?.charter().unit.clone()
+    }
+
+    fn books(&self, account: &Party) -> Result<Books> {
+        let count = |query| self.sum(query, ()).map(|it| u64::try_from(it).unwrap_or(u64::MAX));
+        let open = "FROM bank_payouts WHERE state IN ('exported', 'returned')";
+        let under_way = format!("SELECT amount {open}");
         Ok(Books {
-            account,
             supply: self.tables.supply()?,
-            under_way: Amount(count(under_way)),
-            later,
-            unmatched_count: count(sum(
-                "SELECT 1 FROM bank_unmatched WHERE decision IS NULL",
-                &[],
-            )?),
-            unmatched: self.json_rows(unmatched, ())?,
-            payouts: self.json_rows(payouts, ())?,
-            without_payee: self.without_payee()?,
+            under_way: Amount(count(under_way.as_str())?),
+            at_bank: self.at_bank(account)?,
+            unmatched_count: count("SELECT count(*) FROM bank_unmatched WHERE decision IS NULL")?,
+            unmatched: self.undecided()?,
+            payouts: self.json_rows(&format!("SELECT payout {open} ORDER BY rowid LIMIT 1000"), ())?,
+            without_payee: self.without_payee(1000)?,
             waiting_debits: self.waiting_debits()?,
+            is_successor: self.is_successor(),
+            inherited: self.inherited(false)?.into_iter().take(1000).collect(),
         })
+    }
+
+    fn sum(&self, query: &str, values: impl Params) -> Result<i128> {
+        let mut query = self.tables.0.prepare(query)?;
+        query.query_map(values, |it| it.get::<_, i64>(0))?.map(|it| it.map(i128::from)).sum()
     }
 
     /// The journal is public, so whatever ties it to a bank account is hashed with the reserve's secret.
@@ -195,7 +234,7 @@ impl Book {
         cause: (&str, &str),
     ) -> Result<()> {
         let adjustment = self.adjustment(direction, account, amount, cause)?;
-        if !self.tables.adjustments_with(adjustment.reference)?.is_empty() {
+        if amount == Amount::ZERO || !self.tables.adjustments_with(adjustment.reference)?.is_empty() {
             return Ok(());
         }
         self.make(&Movement::Adjustment(adjustment))
@@ -220,6 +259,13 @@ impl Book {
 
 fn refused(why: &str) -> Outcome {
     Outcome::Refused(why.into())
+}
+
+/// A name that no two of billions share.
+fn long_code(mut digest: [u8; 32]) -> String {
+    let first = reference::code(digest);
+    digest.reverse();
+    first + &reference::code(digest)
 }
 
 fn json(value: &impl Serialize) -> String {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use harbormint_bank::{
-    Batch, Party, Payout, Transfer,
+    Batch, Party, Payout,
     orders::{Decision, Item, Outcome},
     pain,
 };
@@ -14,7 +14,7 @@ use harbormint_reserve::{
 };
 use rusqlite::Result;
 
-use super::{from_json, json, refused};
+use super::{from_json, json, long_code, payouts::{Event, State}, refused};
 use crate::{book::Book, fingerprints::rot};
 
 impl Book {
@@ -27,8 +27,7 @@ impl Book {
     ) -> Result<Outcome> {
         let query = "SELECT batch FROM bank_batches WHERE name = ?";
         if let Some(batch) = self.tables.read(query, [name], from_json)? {
-            let query = "SELECT 1 FROM bank_payouts WHERE batch = ? AND state != 'exported'";
-            return Ok(match self.tables.0.prepare_cached(query)?.exists([name])? {
+            return Ok(match self.payouts_of(name)?.iter().any(|it| it.1 != State::Exported) {
                 true => refused("the bank has had the file of that name already: give a new name"),
                 false => Outcome::ExportedBefore(batch),
             });
@@ -40,15 +39,19 @@ impl Book {
                 "the bank has made a debit that the reserve cannot explain: see `harbormint reserve unmatched`",
             ));
         }
+        self.cover_sent_back()?;
         let mut payouts = Vec::new();
         for (source_name, payee) in self.payees()? {
             let source = self.holding_account(&source_name);
             let balance = self.tables.balance(source)?.0;
             let amount = Amount(balance - balance % step.0.max(1));
-            if amount > Amount::ZERO
-                && payouts.len() < pain::PAYOUTS_MAX
-                && !self.is_in_arrears(source)?
-            {
+            if amount == Amount::ZERO || self.is_in_arrears(source)? {
+                continue;
+            }
+            // An older reserve has taken this payee, for whom the bank may reject the whole file.
+            if self.objection_to(&payee)?.is_some() {
+                self.give_back(source)?;
+            } else if payouts.len() < pain::PAYOUTS_MAX {
                 let id = self.new_payout_id(&source_name, amount)?;
                 self.post(Debit, source, amount, ("payout", &id))?;
                 let payout = Payout { id, batch: name.into(), source, payee, amount };
@@ -64,10 +67,19 @@ impl Book {
         Ok(Outcome::Exported(Some(batch)))
     }
 
-    pub(super) fn add_payout(&self, payout: &Payout) -> Result<()> {
-        self.keep_enrolled(payout.source)?;
-        let insert = "INSERT INTO bank_payouts VALUES (?, ?, ?, ?, 'exported')";
-        self.tables.write(insert, (&payout.id, &payout.batch, payout.amount.0, json(payout)))
+    /// Returns what waits at `source` to its member, or to the list.
+    fn give_back(&mut self, source: Account) -> Result<()> {
+        let Some(member) = self.member_behind(source)? else { return self.reopen_sent_back(source) };
+        self.move_all(source, member)
+    }
+
+    /// Moves all that waits at the cash-out `address` to `member`.
+    pub(super) fn move_all(&mut self, address: Account, member: Account) -> Result<()> {
+        let amount = self.tables.balance(address)?;
+        // No two lines of the journal have the same head before them, so this cause is new.
+        let name = long_code(self.secret_hash("release", &self.tables.head()?));
+        self.post(Debit, address, amount, ("released", &name))?;
+        self.post(Credit, member, amount, ("released", &name))
     }
 
     /// The names of the holding accounts whose money is to be paid out, and to whom.
@@ -88,67 +100,44 @@ impl Book {
         Ok(payees)
     }
 
-    /// Notes that the bank has made a payout, or returns why `transfer` is none.
-    pub(super) fn note_booked(&mut self, transfer: &Transfer) -> Result<Option<&'static str>> {
-        self.recall(transfer)?;
-        Ok(match self.payout_named_in(transfer)? {
-            None => Some("it is no payout that the reserve knows"),
-            Some((_, state)) if state == "booked" || state == "cancelled" => {
-                Some("its payout was booked or cancelled before, so it may have been paid twice")
-            }
-            Some((payout, _)) => {
-                self.set_state(&payout.id, "booked")?;
-                (payout.amount != transfer.amount).then_some("its payout has another amount")
-            }
-        })
-    }
-
-    /// Notes a payout that `transfer` brings back before its debit was seen. To cancel it would refund it twice.
-    pub(super) fn note_returned(&mut self, transfer: &Transfer) -> Result<()> {
-        self.recall(transfer)?;
-        match self.payout_named_in(transfer)? {
-            Some((payout, state)) if state == "exported" => self.set_state(&payout.id, "returned"),
-            _ => Ok(()),
-        }
-    }
-
     pub(super) fn cancel(&mut self, id: &str) -> Result<Outcome> {
-        Ok(match self.payout(id)? {
-            None => refused("the reserve has exported no payout with that id"),
-            Some((_, state)) if state == "cancelled" => Outcome::Done,
-            Some((_, state)) if state == "booked" => refused("the bank has made that payout"),
-            Some((_, state)) if state == "returned" => {
-                refused("that payout has come back, and `import` has entered it")
+        let payout = match self.payout(id)? {
+            None => return Ok(refused("the reserve has exported no payout with that id")),
+            Some((_, State::Cancelled)) => return Ok(Outcome::Done),
+            Some((_, State::Booked)) => return Ok(refused("the bank has made that payout")),
+            Some((_, State::Returned)) => {
+                return Ok(refused("that payout has come back, and `import` has entered it"));
             }
-            Some((payout, _)) if !self.has_room_for(payout.amount.0.into())? => {
-                refused("the reserve cannot hold that much")
-            }
-            Some((Payout { source, amount, .. }, _)) => {
-                let owner = self.member_behind(source)?.unwrap_or(source);
-                self.post(Credit, owner, amount, ("cancelled", id))?;
-                self.set_state(id, "cancelled")?;
-                self.reopen_sent_back(source)?;
-                Outcome::Done
-            }
-        })
+            Some((payout, State::Exported)) => payout,
+        };
+        if let Some(Item { id: debit, date, .. }) = self.debit_that_may_hide(&payout)? {
+            return Ok(Outcome::Refused(format!(
+                "the bank may have made that payout with its debit {debit} of {date}. Import the \
+                 camt.054 that has its details, or say what it has paid: `harbormint reserve book \
+                 {debit} PAYOUT...`, or `--none`"
+            )));
+        }
+        if !self.has_room_for(payout.amount.0.into())? {
+            return Ok(refused("the reserve cannot hold that much"));
+        }
+        if let Some(source) = self.debited_for(&payout)? {
+            let owner = self.member_behind(source)?.unwrap_or(source);
+            self.post(Credit, owner, payout.amount, ("cancelled", id))?;
+            self.reopen_sent_back(source)?;
+        }
+        self.advance(id, Event::Cancel).map(|_| Outcome::Done)
     }
 
     /// Lists the item again whose money is in `account`, if there is one.
     fn reopen_sent_back(&self, account: Account) -> Result<()> {
         let query = "SELECT item FROM bank_unmatched WHERE decision = ?";
         let items: Vec<Item> = self.json_rows(query, [json(&Decision::SendBack)])?;
-        let update = "UPDATE bank_unmatched SET decision = NULL WHERE id = ?";
         let item = items.iter().find(|it| self.suspense_account(&it.id) == account);
-        item.map_or(Ok(()), |it| self.tables.write(update, [&it.id]))
-    }
-
-    /// The payout that one of the ids of `transfer` names, and its state.
-    pub(super) fn payout_named_in(&self, transfer: &Transfer) -> Result<Option<(Payout, String)>> {
-        transfer.ids.iter().find_map(|id| self.payout(id).transpose()).transpose()
+        item.map_or(Ok(()), |it| self.decide(&it.id, None))
     }
 
     /// Cash-out addresses that hold money, although their enrolment is lost.
-    pub(super) fn without_payee(&self) -> Result<Vec<(Account, Amount)>> {
+    pub(super) fn without_payee(&self, count_max: usize) -> Result<Vec<(Account, Amount)>> {
         let query =
             "SELECT json_quote(id) FROM bank_unmatched WHERE decision IS NULL OR decision = ?";
         let items = self.json_rows::<String>(query, [json(&Decision::SendBack)])?;
@@ -159,16 +148,7 @@ impl Book {
         let range = [0, 255].map(|byte| Holding::Bank.account([byte; 32]).0);
         let rows = query.query_map(range, |row| Ok((Account(row.get(0)?), Amount(row.get(1)?))))?;
         rows.filter(|it| !it.as_ref().is_ok_and(|it| in_suspense.contains(&it.0)))
-            .take(1000)
+            .take(count_max)
             .collect()
-    }
-
-    pub(super) fn payout(&self, id: &str) -> Result<Option<(Payout, String)>> {
-        let query = "SELECT payout, state FROM bank_payouts WHERE id = ?";
-        self.tables.read(query, [id], |row| Ok((from_json(row)?, row.get(1)?)))
-    }
-
-    fn set_state(&self, id: &str, state: &str) -> Result<()> {
-        self.tables.write("UPDATE bank_payouts SET state = ? WHERE id = ?", (state, id))
     }
 }

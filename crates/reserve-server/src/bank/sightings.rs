@@ -1,19 +1,23 @@
-//! Remembers each credit that a file has shown, to know it again whatever reference the bank gives it.
+//! Remembers each transfer that a file has shown, to know it again whatever reference the bank gives it.
 //!
-//! A row's `report` is the last one that showed it. What one report shows twice has happened twice.
+//! A row's `report` is the last file that showed it. What one file shows twice has happened twice.
+//! Its `amount` is negative if money has left.
 
 use harbormint_bank::{
-    Entry,
+    Entry, Party, Payout,
     orders::Decision,
     sighting::{self, Sighting},
 };
-use rusqlite::{Result, ToSql};
+use rusqlite::{Result, Row, ToSql};
 
-use super::{from_json, json};
+use super::{from_json, incoming::Arrival, json};
 use crate::book::Book;
 
 /// How far two files may differ about a transfer's day. It spans Easter, and spares weekly payments.
-const DAYS_APART_MAX: u32 = 5;
+const DAYS_APART_MAX: i32 = 5;
+
+const OF_MEMBER: &str = "member IS ?2";
+const OF_PAYER: &str = "sighting ->> 'iban' = ?2";
 
 impl Book {
     pub(super) fn record_sighting(
@@ -21,10 +25,11 @@ impl Book {
         id: [u8; 32],
         item: &str,
         entry: &Entry,
+        is_credit: bool,
         sighting: &Sighting,
     ) -> Result<()> {
-        let (amount, member) = (sighting.amount.0, sighting.member.map(|it| it.0));
-        let row = (item, id, entry.report, &entry.date, amount, member, json(sighting));
+        let (amount, member) = (signed(sighting.amount.0, is_credit), sighting.member.map(|it| it.0));
+        let row = (item, id, entry.file, &entry.date, amount, member, json(sighting));
         self.tables.write("REPLACE INTO bank_sightings VALUES (?, ?, ?, ?, ?, ?, ?)", row)
     }
 
@@ -32,59 +37,120 @@ impl Book {
         self.tables.write("DELETE FROM bank_sightings WHERE item = ?", [item])
     }
 
-    /// Which of the `sightings` of `entry` were seen before under its bank reference, whose hash is `id`.
-    pub(super) fn recognize(
-        &self,
-        id: [u8; 32],
-        entry: &Entry,
-        sightings: &[Sighting],
-    ) -> Result<Vec<bool>> {
-        let query = "SELECT sighting, rowid FROM bank_sightings WHERE entry = ? ORDER BY rowid";
-        let mut query = self.tables.0.prepare_cached(query)?;
-        let rows = query.query_map([id], |row| Ok((from_json(row)?, row.get::<_, i64>(1)?)))?;
-        let (earlier, rows): (Vec<Sighting>, Vec<i64>) = rows.collect::<Result<_>>()?;
-        if entry.is_lump_sum() && earlier.len() > 1 {
-            return Ok(vec![true]);
-        }
-        let pairs = sighting::pair(sightings, &earlier);
-        for &place in pairs.iter().flatten() {
-            let update = "UPDATE bank_sightings SET report = ?1 WHERE rowid = ?2 AND report != ?1";
-            self.tables.write(update, (entry.report, rows[place]))?;
-        }
-        Ok(pairs.iter().map(Option::is_some).collect())
+    /// Has the transfer `item` go on as `copy`, which belongs to no entry.
+    pub(super) fn copy_sighting(&self, item: &str, copy: &str) -> Result<()> {
+        let insert = "REPLACE INTO bank_sightings
+                      SELECT ?, x'', report, date, amount, member, sighting FROM bank_sightings WHERE item = ?";
+        self.tables.write(insert, [copy, item])
     }
 
-    /// Whether another report has shown what may be the same transfer.
-    pub(super) fn has_look_alike(&self, entry: &Entry, new: &Sighting) -> Result<bool> {
-        let others = |amount: u64, condition, value: &dyn ToSql| {
-            // Two ranges of the index skip this report's own rows. A day that cannot be read is near.
+    /// For each transfer of `entry`, the item that has stood for it under its bank reference, whose hash is `id`.
+    pub(super) fn recognize(
+        &self,
+        account: &Party,
+        id: [u8; 32],
+        entry: &Entry,
+        is_credit: bool,
+        arrivals: &[Arrival],
+    ) -> Result<Vec<Option<String>>> {
+        let query = "SELECT sighting, item FROM bank_sightings WHERE entry = ? ORDER BY rowid";
+        let mut query = self.tables.0.prepare_cached(query)?;
+        let rows = query.query_map([id], with_item)?;
+        let rows = rows.map(|it| it.map(|(sighting, item)| (sighting.without(&account.iban), item)));
+        let (earlier, items): (Vec<Sighting>, Vec<String>) = rows.collect::<Result<_>>()?;
+        // Reserves before version 10 kept no sighting of a debit.
+        if earlier.is_empty() && !is_credit {
+            let adopt = |(index, arrival): (u32, &Arrival)| {
+                let item = self.item_name(id, entry, index);
+                self.record_sighting(id, &item, entry, false, &arrival.sighting).map(|()| Some(item))
+            };
+            return (0..).zip(arrivals).map(adopt).collect();
+        }
+        if entry.is_lump_sum() && earlier.len() > 1 {
+            return Ok(vec![Some(self.item_name(id, entry, 0))]);
+        }
+        let sightings = Vec::from_iter(arrivals.iter().map(|it| it.sighting.clone()));
+        let pairs = sighting::pair(&sightings, &earlier);
+        for &place in pairs.iter().flatten() {
+            let update = "UPDATE bank_sightings SET report = ?1 WHERE item = ?2 AND report != ?1";
+            self.tables.write(update, (entry.file, &items[place]))?;
+        }
+        Ok(pairs.iter().map(|it| it.map(|place| items[place].clone())).collect())
+    }
+
+    /// Whether another file has shown what may be the same transfer.
+    pub(super) fn has_look_alike(&self, entry: &Entry, is_credit: bool, new: &Sighting) -> Result<bool> {
+        // An index leads to each near day, and two of its ranges skip this file's own rows. So the
+        // time does not grow with old transfers. One with no day is near to all.
+        let days = (-DAYS_APART_MAX..=DAYS_APART_MAX).map(|it| format!("date(?4, '{it} days')"));
+        let is_near = match entry.date.is_empty() {
+            true => "?4 = ''".into(),
+            false => format!("date IN ('', ?4, {})", Vec::from_iter(days).join(", ")),
+        };
+        let others = |amount: u64, condition: &str, value: &dyn ToSql| {
             let half = |side| {
                 format!(
-                    "SELECT sighting FROM bank_sightings WHERE amount = ?1 AND {condition} AND report {side} ?3
-                     AND coalesce(abs(julianday(date) - julianday(?4)), 0) <= {DAYS_APART_MAX}"
+                    "SELECT sighting FROM bank_sightings
+                     WHERE amount = ?1 AND {condition} AND {is_near} AND report {side} ?3"
                 )
             };
             let mut query =
                 self.tables.0.prepare_cached(&[half('<'), half('>')].join(" UNION ALL "))?;
-            let rows = query.query_map((amount, value, entry.report, &entry.date), from_json)?;
+            let values = (signed(amount, is_credit), value, entry.file, &entry.date);
             let is_part = amount != new.amount.0;
-            let mut matches =
-                rows.map(|it: Result<Sighting>| it.map(|it| is_part || it.may_be(new)));
+            let mut matches = query
+                .query_map(values, from_json)?
+                .map(|it: Result<Sighting>| it.map(|it| is_part || it.may_be(new)));
             matches.find(|it| !matches!(it, Ok(false))).unwrap_or(Ok(false))
         };
         let (amount, nobody) = (new.amount.0, None::<[u8; 32]>);
-        let of_member = |member: &dyn ToSql| others(amount, "member IS ?2", member);
-        let of_payer = |iban: &dyn ToSql| others(amount, "sighting ->> 'iban' = ?2", iban);
+        let of_member = |member: &dyn ToSql| others(amount, OF_MEMBER, member);
+        let of_payer = |iban: &dyn ToSql| others(amount, OF_PAYER, iban);
         // One with no member is credited when that member enrols, so it needs as much care.
         let is_seen = match new.member {
-            Some(member) => of_member(&member.0)? || of_member(&nobody)?,
+            Some(member) if new.iban.is_empty() => of_member(&member.0)? || of_member(&nobody)?,
             None if new.iban.is_empty() => of_payer(&"")? || of_member(&nobody)?,
-            None => of_payer(&new.iban)? || of_payer(&"")?,
+            _ => of_payer(&new.iban)? || of_payer(&"")?,
         };
         // The keeper may have given somebody the whole sum that this transfer is a part of.
         let is_given = "member IS NULL AND EXISTS (SELECT 1 FROM bank_unmatched
                         WHERE id = bank_sightings.item AND decision != ?2)";
-        let is_part = entry.transfers.len() > 1;
+        let is_part = is_credit && entry.transfers.len() > 1;
         Ok(is_seen || is_part && others(entry.amount.0, is_given, &json(&Decision::Dismiss))?)
     }
+
+    /// Whether the file of `entry` has shown another debit of `payout` than `debit`.
+    pub(super) fn has_shown(&self, entry: &Entry, debit: &Sighting, payout: &Payout) -> Result<bool> {
+        let query = "SELECT 1 FROM bank_sightings
+                     WHERE amount = ? AND member IS ? AND report = ? AND sighting ->> 'payout' = ?";
+        let member = debit.member.map(|it| it.0);
+        let values = (signed(debit.amount.0, false), member, entry.file, &payout.id);
+        self.tables.0.prepare_cached(query)?.exists(values)
+    }
+
+    /// The credits with the amount of `reversal` that have its member or payer, or else any. The latest is first.
+    pub(super) fn credits_near(&self, reversal: &Sighting) -> Result<Vec<(Sighting, String)>> {
+        let select = "SELECT sighting, item, date, rowid AS place FROM bank_sightings WHERE amount = ?1";
+        let order = "ORDER BY date DESC, place DESC";
+        let query = format!(
+            "{select} AND member = ?2 UNION {select} AND sighting ->> 'iban' = ?3 AND ?3 != '' {order}"
+        );
+        let values = (reversal.amount.0, reversal.member.map(|it| it.0), &reversal.iban);
+        let mut query = self.tables.0.prepare_cached(&query)?;
+        let near = query.query_map(values, with_item)?.collect::<Result<Vec<_>>>()?;
+        // A payout's return has its member.
+        if !near.is_empty() || reversal.member.is_some() && !reversal.payout.is_empty() {
+            return Ok(near);
+        }
+        let mut query = self.tables.0.prepare_cached(&format!("{select} {order}"))?;
+        query.query_map([reversal.amount.0], with_item)?.collect()
+    }
+}
+
+fn signed(amount: u64, is_credit: bool) -> i64 {
+    amount.cast_signed() * if is_credit { 1 } else { -1 }
+}
+
+fn with_item(row: &Row) -> Result<(Sighting, String)> {
+    Ok((from_json(row)?, row.get(1)?))
 }

@@ -84,6 +84,10 @@ impl Book {
         let (kind, name): (String, String) = cause.unwrap_or_default();
         let is_holding = Holding::of(account).is_some();
         Ok(match (kind.as_str(), direction) {
+            ("entry" | "settled", Direction::Debit) if !is_holding => {
+                ("reversed by the bank", format!("item {name}"))
+            }
+            ("released", _) => ("cash-out given back", String::new()),
             ("entry", _) => {
                 let query = "SELECT concat_ws(', from ', 'booked ' || date, nullif(sighting ->> 'iban', ''))
                              FROM bank_sightings WHERE item = ?";

@@ -1,0 +1,146 @@
+//! Money that has left. A payout is booked whenever a debit first names it, and other debits are listed.
+
+use harbormint_bank::{
+    Payout, Reversal,
+    orders::{Decision, Item, Outcome, Tally},
+};
+use rusqlite::Result;
+
+use super::{
+    incoming::{Arrival, Fate},
+    json,
+    lost_exports::RECALLED,
+    payouts::{Event, State, total},
+    refused,
+};
+use crate::book::Book;
+
+const PAID_TWICE: &str = "its payout was booked or cancelled before, so it may have been paid twice";
+
+impl Book {
+    /// With `is_detail`, it is part of a sum that was entered before.
+    pub(super) fn debit(
+        &mut self,
+        item: &str,
+        arrival: &Arrival,
+        is_detail: bool,
+        tally: &mut Tally,
+    ) -> Result<Fate> {
+        let Arrival { entry, transfer, members, payouts, sighting, doubt } = arrival;
+        let (mut booked, mut is_again) = (0, false);
+        for Payout { id, .. } in payouts {
+            let may_be_detail = is_detail || entry.is_notification && !arrival.is_undoing();
+            let is_detail = may_be_detail && self.take_from_sum(id)? || is_detail;
+            match self.advance(id, Event::Debit)? {
+                State::Booked if is_detail => {}
+                State::Booked | State::Cancelled => is_again = true,
+                State::Exported | State::Returned => {
+                    booked += 1;
+                    if payouts.len() > 1 && !entry.is_notification {
+                        self.note_in_sum(id)?;
+                    }
+                }
+            }
+        }
+        let is_understood = doubt.is_none() && entry.misfit.is_none();
+        let is_unproved = entry.reversal == Some(Reversal::Unproved);
+        let reason = match &payouts[..] {
+            [] if arrival.is_undoing() || !members.is_empty() => {
+                let is_certain = arrival.is_undoing() && !(is_unproved && entry.is_credit);
+                self.reverse(item, arrival, is_certain && is_understood)?
+            }
+            [] => "it is no payout that the reserve knows".into(),
+            // If the payout has come back meanwhile, this takes that money again.
+            [payout] if is_again => {
+                let is_certain = !is_unproved && (arrival.is_undoing() || self.has_shown(entry, sighting, payout)?);
+                self.open_reversal(item, sighting, is_certain && is_understood)?;
+                self.take_back(item, arrival, is_certain && is_understood)?.unwrap_or(PAID_TWICE.into())
+            }
+            _ if is_again => PAID_TWICE.into(),
+            _ if total(payouts) == transfer.amount.0.into() => return Ok(Fate::Paid(booked)),
+            _ => "its payouts are booked, but have another amount".into(),
+        };
+        tally.paid += booked;
+        let reasons = [Some(reason.as_str()), entry.misfit.as_deref(), *doubt];
+        Ok(Fate::Listed(Vec::from_iter(reasons.into_iter().flatten()).join("; ")))
+    }
+
+    /// Books the open payouts that a file names in the known debit `item`, and counts them.
+    pub(super) fn book_late(&self, item: &str, arrival: &Arrival) -> Result<u64> {
+        let mut booked = 0;
+        for payout in &arrival.payouts {
+            booked += u64::from(self.advance(&payout.id, Event::Debit)?.is_open());
+        }
+        if booked > 0 && total(&arrival.payouts) == arrival.transfer.amount.0.into() {
+            self.decide(item, Some(Decision::Booked))?;
+            self.close_reversal(item)?;
+        }
+        Ok(booked)
+    }
+
+    /// Takes the keeper's word for which payouts the debit `id` has made.
+    pub(super) fn book_by_hand(&mut self, id: &str, names: &[String]) -> Result<Outcome> {
+        let Some(item) = self.item(id)?.filter(|it| !it.is_credit) else {
+            return Ok(refused("`harbormint reserve unmatched` has listed no debit with that id"));
+        };
+        if matches!(self.decision(id)?.flatten(), Some(Decision::Assign(_))) {
+            return Ok(refused("it has been settled in another way"));
+        }
+        let mut payouts = Vec::new();
+        for name in names {
+            let named = match self.payout(&name.to_uppercase())? {
+                Some((_, State::Cancelled)) => {
+                    return Ok(Outcome::Refused(format!("{name} was cancelled, and so refunded")));
+                }
+                Some(payout) => vec![payout],
+                None => self.payouts_of(name)?,
+            };
+            if named.is_empty() {
+                return Ok(Outcome::Refused(format!("{name:?} names no payout and no export")));
+            }
+            payouts.extend(named.into_iter().filter(|it| it.1.is_open()).map(|it| it.0));
+        }
+        payouts.sort_by(|a, b| a.id.cmp(&b.id));
+        payouts.dedup();
+        if payouts.is_empty() && !names.is_empty() && self.decision(id)? != Some(Some(Decision::Booked)) {
+            return Ok(refused("other debits have made those payouts: use --none if this one repeats them"));
+        }
+        if total(&payouts) > item.transfer.amount.0.into() {
+            return Ok(refused("those payouts add up to more than that debit"));
+        }
+        for payout in &payouts {
+            self.advance(&payout.id, Event::Debit)?;
+            self.note_in_sum(&payout.id)?;
+        }
+        if !payouts.is_empty() {
+            self.close_reversal(id)?;
+        }
+        self.decide(id, Some(Decision::Booked)).map(|()| Outcome::Done)
+    }
+
+    /// A debit that may have made `payout`, although it does not name it. To dismiss one says nothing of that.
+    pub(super) fn debit_that_may_hide(&self, payout: &Payout) -> Result<Option<Item>> {
+        let query = "SELECT rowid FROM bank_payouts WHERE id = ?";
+        let number: Option<u64> = self.tables.read(query, [&payout.id], |row| row.get(0))?;
+        let query = "SELECT item FROM bank_unmatched
+                     WHERE NOT is_credit AND (decision IS NULL OR decision = ?) ORDER BY rowid DESC";
+        let debits: Vec<Item> = self.json_rows(query, [json(&Decision::Dismiss)])?;
+        Ok(debits.into_iter().find(|it| {
+            let is_later = it.payouts_before.is_none() || it.payouts_before >= number;
+            (is_later || payout.batch == RECALLED)
+                && it.transfer.amount >= payout.amount
+                && it.transfer.is_with(&payout.payee.iban)
+        }))
+    }
+
+    /// A notification may yet show this payout's debit by itself, under another bank reference.
+    fn note_in_sum(&self, payout: &str) -> Result<()> {
+        self.tables.write("INSERT OR IGNORE INTO bank_summed VALUES (?)", [payout])
+    }
+
+    /// Whether `payout` was booked only as part of a sum, until now.
+    fn take_from_sum(&self, payout: &str) -> Result<bool> {
+        let delete = "DELETE FROM bank_summed WHERE payout = ?";
+        Ok(self.tables.0.prepare_cached(delete)?.execute([payout])? > 0)
+    }
+}

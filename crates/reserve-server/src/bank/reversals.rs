@@ -1,0 +1,210 @@
+//! Sets each reversal against the credit that it undoes, whichever of the two is imported first.
+//!
+//! If the two are certainly a pair, nobody gets that credit. If they only may be, the credit is listed.
+//! A credit that was made is undone by the keeper's own rule: only until its member has paid from
+//! their account. A reversal that finds no credit to undo stays open, and meets the next.
+
+use harbormint_bank::{
+    orders::{Decision, Item, Outcome},
+    sighting::{Likeness, Sighting},
+};
+use harbormint_protocol::{Account, Address, Amount};
+use harbormint_reserve::{
+    Adjustment,
+    Direction::{Credit, Debit},
+    Movement,
+};
+use rusqlite::Result;
+
+use super::{from_json, incoming::Arrival, json, long_code, refused};
+use crate::book::Book;
+
+pub(super) const REVERSED: &str = "the bank may have reversed it";
+
+/// What a new credit has found among the open reversals.
+#[derive(PartialEq, Eq)]
+pub(super) enum Meeting {
+    Nothing,
+    Perhaps,
+    Cancelled,
+}
+
+/// An earlier credit that a reversal may undo.
+pub(super) struct Candidate {
+    pub likeness: Likeness,
+    pub sighting: Sighting,
+    item: String,
+    /// Who has got it, and by which cause in the journal. `None` while it is listed or sent back.
+    holder: Option<(Account, &'static str)>,
+}
+
+impl Book {
+    /// Enters the reversal `item`, and returns what to tell the keeper.
+    pub(super) fn reverse(&mut self, item: &str, arrival: &Arrival, is_certain: bool) -> Result<String> {
+        self.open_reversal(item, &arrival.sighting, is_certain)?;
+        let verb = if is_certain { "reverses" } else { "may reverse" };
+        let open = match arrival.sighting.member {
+            Some(member) => format!("it {verb} a credit of {}, which is not taken back", Address(member)),
+            None => format!("it {verb} a credit, which is not taken back"),
+        };
+        Ok(self.take_back(item, arrival, is_certain)?.unwrap_or(open))
+    }
+
+    /// Undoes the earlier credit that the open reversal `item` is most like, and says so.
+    pub(super) fn take_back(
+        &mut self,
+        item: &str,
+        arrival: &Arrival,
+        is_certain: bool,
+    ) -> Result<Option<String>> {
+        let mut credits = self.credits_like(&arrival.sighting)?;
+        let best = credits.iter().map(|it| it.likeness).max().filter(|it| *it > Likeness::Amount);
+        credits.retain(|it| Some(it.likeness) == best);
+        // One that is listed beside one that was made may only repeat that.
+        if credits.iter().any(|it| it.holder.is_some()) {
+            credits.retain(|it| it.holder.is_some());
+        }
+        let owner = |it: &Candidate| it.holder.map(|it| it.0).or(it.sighting.member);
+        let is_one_owner = credits.windows(2).all(|it| owner(&it[0]) == owner(&it[1]));
+        let is_certain = is_certain && best >= Some(Likeness::Purpose) && is_one_owner;
+        for credit in &credits {
+            let template = self.item_for(&credit.item, arrival, true, REVERSED.into())?;
+            if self.undo(credit, template, is_certain)? {
+                self.close_reversal(item)?;
+                return Ok(Some(outcome(owner(credit), is_certain)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Takes the keeper's word that the open reversal `item` undoes a credit of `member`.
+    pub(super) fn assign_reversal(&mut self, item: &Item, member: Account) -> Result<Outcome> {
+        let query = "SELECT sighting FROM bank_reversals WHERE item = ?";
+        let Some(sighting) = self.tables.read(query, [&item.id], from_json)? else {
+            return Ok(refused("it is a debit, and no reversal that waits for its credit"));
+        };
+        for credit in self.credits_like(&sighting)? {
+            let template = Item { id: credit.item.clone(), is_credit: true, ..item.clone() };
+            if credit.holder.is_some_and(|it| it.0 == member) && self.undo(&credit, template, true)? {
+                self.close_reversal(&item.id)?;
+                return self.decide(&item.id, Some(Decision::Assign(member))).map(|()| Outcome::Done);
+            }
+        }
+        Ok(refused("that member has had no such credit, or has paid from their account since"))
+    }
+
+    /// Sets the new credit `item` against the open reversals.
+    pub(super) fn meet_reversal(&mut self, item: &str, arrival: &Arrival) -> Result<Meeting> {
+        let Arrival { entry, sighting: credit, doubt, .. } = arrival;
+        // The reversal of a batch may have only its sum.
+        let query = "SELECT sighting, bank_reversals.item, is_certain, decision IS NULL
+                     FROM bank_reversals JOIN bank_unmatched ON id = bank_reversals.item
+                     WHERE amount IN (?, ?) OR member = ?";
+        let values = (credit.amount.0, entry.amount.0, credit.member.map(|it| it.0));
+        let row = |row: &rusqlite::Row| Ok((from_json(row)?, row.get(1)?, row.get(2)?, row.get(3)?));
+        let open: Vec<(Sighting, String, bool, bool)> =
+            self.tables.0.prepare_cached(query)?.query_map(values, row)?.collect::<Result<_>>()?;
+        let ranked = open.iter().map(|it| (it.0.likeness(credit), it.3, it));
+        let best = ranked.max_by_key(|&(likeness, is_undecided, _)| (likeness, is_undecided));
+        if let Some((likeness, is_undecided, (_, reversal, is_certain, _))) = best
+            && likeness >= Some(Likeness::Purpose)
+        {
+            // A credit in doubt may be a second sight of one that the member has already.
+            if doubt.is_some() {
+                return Ok(Meeting::Perhaps);
+            }
+            self.close_reversal(reversal)?;
+            // Whoever has dismissed a reversal may have settled it with the member.
+            let is_certain = *is_certain && is_undecided;
+            if let Some(listed) = self.item(reversal)?.filter(|it| !it.is_credit) {
+                self.put_item(&Item { reason: outcome(credit.member, is_certain), ..listed })?;
+            }
+            if !is_certain {
+                return Ok(Meeting::Perhaps);
+            }
+            self.put_item(&self.item_for(item, arrival, true, REVERSED.into())?)?;
+            return self.decide(item, Some(Decision::Dismiss)).map(|()| Meeting::Cancelled);
+        }
+        let may_undo = |reversal: &Sighting| match reversal.member {
+            _ if !reversal.payout.is_empty() => false,
+            Some(member) => credit.member == Some(member) || reversal.likeness(credit).is_some(),
+            None => reversal.amount != credit.amount || reversal.likeness(credit).is_some(),
+        };
+        let is_held = open.iter().any(|(reversal, .., is_undecided)| *is_undecided && may_undo(reversal));
+        Ok(if is_held { Meeting::Perhaps } else { Meeting::Nothing })
+    }
+
+    pub(super) fn open_reversal(&self, item: &str, sighting: &Sighting, is_certain: bool) -> Result<()> {
+        let row = (item, sighting.amount.0, sighting.member.map(|it| it.0), is_certain, json(sighting));
+        self.tables.write("REPLACE INTO bank_reversals VALUES (?, ?, ?, ?, ?)", row)
+    }
+
+    pub(super) fn close_reversal(&self, item: &str) -> Result<()> {
+        self.tables.write("DELETE FROM bank_reversals WHERE item = ?", [item])
+    }
+
+    /// The credits that `reversal` may undo, and that are not undone or dismissed. The latest is first.
+    pub(super) fn credits_like(&self, reversal: &Sighting) -> Result<Vec<Candidate>> {
+        let mut found = Vec::new();
+        for (sighting, item) in self.credits_near(reversal)? {
+            let Some(likeness) = reversal.likeness(&sighting) else { continue };
+            let holder = match self.decision(&item)? {
+                None => sighting.member.map(|it| (it, "entry")),
+                Some(Some(Decision::Assign(member))) => Some((member, "settled")),
+                Some(None | Some(Decision::SendBack)) => None,
+                Some(Some(Decision::Dismiss | Decision::Booked)) => continue,
+            };
+            found.push(Candidate { likeness, sighting, item, holder });
+        }
+        Ok(found)
+    }
+
+    /// Takes `credit` off the books if `is_certain`, and otherwise lists it as `template`. Returns whether it could.
+    fn undo(&mut self, credit: &Candidate, template: Item, is_certain: bool) -> Result<bool> {
+        let (id, amount) = (&credit.item, credit.sighting.amount);
+        let item = Item { reason: REVERSED.into(), may_repeat: Some(false), ..self.item(id)?.unwrap_or(template) };
+        let is_undone = match credit.holder {
+            Some((member, cause)) => self.debit_member(member, amount, (cause, id))?,
+            None => self.tables.balance(self.suspense_account(id))? >= amount,
+        };
+        if !is_undone {
+            return Ok(false);
+        }
+        self.put_item(&item)?;
+        match (credit.holder, is_certain) {
+            (None, true) => self.decide(id, None).and_then(|()| self.settle(id, Decision::Dismiss).map(drop))?,
+            (None, false) => self.decide(id, None).and_then(|()| self.stop_awaiting(id))?,
+            (Some(_), _) => self.decide(id, Some(Decision::Dismiss))?,
+        }
+        if credit.holder.is_some() && !is_certain {
+            // Each name takes one credit in the journal, and one decision.
+            let withheld = long_code(self.secret_hash("withheld", id));
+            self.copy_sighting(id, &withheld)?;
+            self.list(&Item { id: withheld, ..item })?;
+        }
+        Ok(true)
+    }
+
+    /// Undoes the credit that has this `cause` under its own reference, so that the journal shows it for what it is.
+    fn debit_member(&mut self, account: Account, amount: Amount, cause: (&str, &str)) -> Result<bool> {
+        let credit = self.adjustment(Credit, account, amount, cause)?;
+        let line = self.tables.number(credit.id(&self.identity.public()).0)?;
+        let may = self.tables.last_transfer(account)? < line
+            && self.tables.balance(account)? >= amount
+            && self.tables.adjustments_with(credit.reference)?.len() == 1
+            && !self.is_mint(account);
+        if may {
+            self.make(&Movement::Adjustment(Adjustment { direction: Debit, ..credit }))?;
+        }
+        Ok(may)
+    }
+}
+
+/// What the list says of a reversal that has met its credit.
+fn outcome(member: Option<Account>, is_certain: bool) -> String {
+    let credit = member.map_or("a credit".into(), |it| format!("a credit of {}", Address(it)));
+    match is_certain {
+        true => format!("it reverses {credit}, which is undone"),
+        false => format!("it may reverse {credit}, which is listed too"),
+    }
+}
