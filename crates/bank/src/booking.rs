@@ -149,7 +149,8 @@ impl Booking {
         entry.shown = parts.collect();
         entry.transfers = match &shares {
             Some(shares) => {
-                let share = |(it, share): (Transfer, &u64)| Transfer { amount: count(*share), ..it };
+                let share =
+                    |(it, share): (Transfer, &u64)| Transfer { amount: count(*share), ..it };
                 let is_lone_misfit = entry.misfit.is_some() && shares.len() == 1;
                 let parts =
                     if is_lone_misfit { entry.shown.clone() } else { take(&mut entry.shown) };
@@ -162,7 +163,9 @@ impl Booking {
         };
         if shares.unwrap_or(vec![amount]).iter().any(|it| !scale.is_exact(*it)) {
             let amount = scale.show(amount.into());
-            entry.misfit.get_or_insert(format!("the mint cannot count the bank's {amount} exactly"));
+            entry
+                .misfit
+                .get_or_insert(format!("the mint cannot count the bank's {amount} exactly"));
         }
         for transfer in entry.transfers.iter_mut().filter(|it| it.file_id.is_empty()) {
             transfer.file_id.clone_from(&self.file_id);
@@ -183,7 +186,9 @@ impl Booking {
             let all = self.hidden.saturating_add(count);
             return match (count, all) {
                 (0, 1) => (None, None),
-                _ => unsplit(format!("it is the sum of {all} transfers, and the file shows {count}")),
+                _ => {
+                    unsplit(format!("it is the sum of {all} transfers, and the file shows {count}"))
+                }
             };
         }
         if count == 0 {

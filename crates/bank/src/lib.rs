@@ -156,7 +156,9 @@ impl Party {
 impl Transfer {
     /// Whether its other side can be the account `iban`.
     pub fn is_with(&self, iban: &str) -> bool {
-        self.iban.is_empty() || iban.is_empty() || letters_and_digits(&self.iban) == letters_and_digits(iban)
+        self.iban.is_empty()
+            || iban.is_empty()
+            || letters_and_digits(&self.iban) == letters_and_digits(iban)
     }
 }
 

@@ -6,12 +6,8 @@ use harbormint_protocol::Unit;
 use quick_xml::escape::escape;
 
 use crate::{
-    Batch, Party, Payout, Transfer,
-    camt::BadFile,
-    currency::Scale,
-    cut, letters_and_digits,
-    reference::ALPHABET,
-    sepa, xml,
+    Batch, Party, Payout, Transfer, camt::BadFile, currency::Scale, cut, letters_and_digits,
+    reference::ALPHABET, sepa, xml,
 };
 
 /// Transfers in one file.

@@ -77,9 +77,8 @@ impl Sighting {
 
     /// How alike this reversal and `credit` are, unless it cannot undo that.
     pub fn likeness(&self, credit: &Self) -> Option<Likeness> {
-        let share = |field: fn(&Self) -> &String| {
-            !field(self).is_empty() && field(self) == field(credit)
-        };
+        let share =
+            |field: fn(&Self) -> &String| !field(self).is_empty() && field(self) == field(credit);
         if !self.payout.is_empty() {
             let is_refund = self.amount == credit.amount && credit.names(&self.payout);
             return is_refund.then_some(Likeness::Purpose);

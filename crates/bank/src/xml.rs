@@ -87,7 +87,9 @@ pub(crate) fn is_credit(text: &str) -> Option<bool> {
 pub(crate) fn day(text: &str) -> Result<String, String> {
     let day = text.get(..10).unwrap_or(text);
     let shape = day.replace(|it: char| it.is_ascii_digit(), "0");
-    (day.is_empty() || shape == "0000-00-00").then(|| day.into()).ok_or(format!("{text:?} is no date"))
+    (day.is_empty() || shape == "0000-00-00")
+        .then(|| day.into())
+        .ok_or(format!("{text:?} is no date"))
 }
 
 fn currency_of(tag: &BytesStart) -> Result<String, String> {

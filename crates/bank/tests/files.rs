@@ -95,6 +95,7 @@ fn a_bad_file_is_refused_with_its_cause() {
         (sound.replace("EUR", "CHF"), "CHF"),
         (sound.replace(IBAN, "DE89370400440532013000"), "not about"),
         (sound.replace("CRDT", "?"), "direction"),
+        (sound.replace("2027-01-08", "now"), "no date"),
         (statement(&entry("1.001", "A", "")), "no amount"),
         (statement(&entry("-1", "A", "")), "no amount"),
         (statement(&entry("", "A", "")), "no amount"),
@@ -124,8 +125,32 @@ fn an_iban_is_read_as_pasted_and_a_name_stays_text() {
     let (id, batch, source) = ("HM1".into(), "today".into(), Account([0; 32]));
     let payouts = vec![Payout { id, batch, source, payee, amount: Amount(120_500) }];
     let (created, payer) = ("2027-01-08T10:00:00".into(), Party::new(IBAN, "Us").unwrap());
-    let file = pain::write(&Batch { created, payer, payouts }, &euros(4), 2);
-    for part in ["<Nm>A &lt;b&gt; &amp; C</Nm>", ">DE89370400440532013000<", "\"EUR\">12.05<"] {
+    let batch = Batch { created, payer, payouts };
+    let file = pain::write(&batch, &euros(4), 2);
+    let francs = pain::write(&batch, &Unit { code: "CHF".into(), decimals: 4 }, 2);
+    assert!(francs.contains("<Nm>A &lt;b&gt; &amp; C</Nm>"), "{francs}");
+    for part in ["<Nm>A b + C</Nm>", ">DE89370400440532013000<", "\"EUR\">12.05<"] {
         assert!(file.contains(part), "{part}: {file}");
+    }
+}
+
+/// Reserves keep a hash of each, so another name would list the entry again.
+#[test]
+fn an_entry_without_a_reference_keeps_the_name_that_earlier_releases_gave_it() {
+    let part = |place: &str, amount: &str| {
+        let amount = format!("<AmtDtls><{place}><Amt Ccy='EUR'>{amount}</Amt></{place}></AmtDtls>");
+        format!("<TxDtls>{amount}<RmtInf><Ustrd>rent</Ustrd></RmtInf></TxDtls>")
+    };
+    for (details, text) in [
+        (part("InstdAmt", "1"), "rent"),
+        (part("TxAmt", "1"), ""),
+        (part("TxAmt", "3"), "rent"),
+        (part("InstdAmt", "1").repeat(2), ""),
+        (part("TxAmt", "1").repeat(2), "rent"),
+    ] {
+        let content = ("", "", "2027-01-08", true, Amount(200), "", text);
+        let name =
+            format!("{} 1", harbormint_protocol::hash("harbormint/1/bank/unnamed", &content));
+        assert_eq!(read(statement(&entry("2", "", &details))).unwrap().entries[0].reference, name);
     }
 }

@@ -209,7 +209,9 @@ impl Session<'_> {
     }
 
     async fn account(&self) -> Result<Party> {
-        let Outcome::Account(account) = self.send(Order::Account).await? else { bail!(OTHER_ANSWER) };
+        let Outcome::Account(account) = self.send(Order::Account).await? else {
+            bail!(OTHER_ANSWER)
+        };
         Ok(account)
     }
 
@@ -274,7 +276,8 @@ impl Session<'_> {
 
     async fn list(&self) -> Result<()> {
         let books = self.books().await?;
-        let Books { unmatched_count, unmatched, payouts, without_payee, waiting_debits, .. } = books;
+        let Books { unmatched_count, unmatched, payouts, without_payee, waiting_debits, .. } =
+            books;
         say(&format!("Unmatched: {unmatched_count}."))?;
         for Item { id, date, is_credit, transfer, reason, shown, .. } in &unmatched {
             let way = if *is_credit { "from" } else { "paid to" };
@@ -294,11 +297,17 @@ impl Session<'_> {
             .filter(|it| waiting_debits.iter().all(|debit| debit.account != it.0))
         {
             let way_out = match books.is_successor {
-                true => "If that address is older than the reserve's key, see \"After a lost key\" in docs/bank.md",
-                false => "It is exported once its member has entered that IBAN and name in their wallet again",
+                true => {
+                    "If that address is older than the reserve's key, see \"After a lost key\" in docs/bank.md"
+                }
+                false => {
+                    "It is exported once its member has entered that IBAN and name in their wallet again"
+                }
             };
             let address = Address(account);
-            say(&format!("{address} holds {amount} for an IBAN that the reserve has lost. {way_out}."))?;
+            say(&format!(
+                "{address} holds {amount} for an IBAN that the reserve has lost. {way_out}."
+            ))?;
         }
         for it in &books.inherited {
             say(&format!(

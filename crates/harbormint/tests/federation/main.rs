@@ -10,6 +10,7 @@ mod audit;
 mod backups;
 mod bad_input;
 mod bank;
+mod bank_files;
 mod bursts;
 mod certificates;
 mod copies;

@@ -8,8 +8,10 @@ use harbormint_testkit::local::{Local, Node};
 use crate::{
     amended::{get, set},
     audit::{audit, invite},
+    bank::{Office, THEIRS, credit, euros, write_statement},
+    bank_files::{entry, listed, text},
     gate::{reboot, start, stop},
-    harness::{guardian, with_federation},
+    harness::{guardian, with_charter, with_federation},
     pin::until_all,
     restart::{insist, recover, restart},
     shell::{Shell, wait_until},
@@ -79,5 +81,52 @@ fn a_closed_mint_gets_a_new_reserve_twice_and_wallets_follow() {
             until_all(local, |it| it.pin.head.length == 3 + era as u64 && it.unpaid == 0);
             audit(&invite(local), 0, "fully backed").await;
         }
+    });
+}
+
+#[test]
+fn a_new_reserve_pays_no_export_again_and_hands_on_a_cash_out_that_waited() {
+    with_charter(4, euros, async |local, member| {
+        let office @ Office { shell, address, .. } = &Office::open(local);
+        office.keeper(&format!("credit {address} 100.00"));
+        shell.wallet("ada", "deposit 100.00").unwrap();
+        let cash_out = |amount: &str, name: &str| {
+            let line = format!("cash-out {amount} --to {THEIRS} --name {name}");
+            shell.wallet("ada", &line).unwrap();
+        };
+        let send_back = || {
+            office.statement(&credit("80.00", "A", "rent"));
+            office.keeper(&format!("send-back {}", listed(office, "rent")));
+        };
+        send_back();
+        cash_out("30.00", "Paid");
+        office.export("monday");
+        let debits = [("-30", "\"Paid\""), ("-80", "\"Payer\"")]
+            .map(|(amount, payee)| entry(amount, amount, &text(&listed(office, payee))));
+        cash_out("30.00", "Waiting");
+
+        let new = lose_the_key(local, shell, &local.ports().reserve().to_string());
+        for operator in 0..3 {
+            insist(local, operator, &format!("replace-reserve {new}"), "Signed").unwrap();
+        }
+        wait_until(|| recover(local, 0, "").is_ok_and(|it| it.contains("which is sealed")));
+        restart(local, 0, 0..3, "");
+        until_all(local, |it| it.pause.is_some());
+        office.keeper("bank DE02120300000000202051 --name Mint --from-records");
+        office.keeper(&format!("credit {} 100.00", Address(member.federation.account())));
+        (0..3).for_each(|operator| drop(insist(local, operator, "adopt", "Signed").unwrap()));
+        until_all(local, |it| it.pause.is_none());
+        wait_until(|| office.keeper("unmatched").matches("holds 30.00").count() == 2);
+        send_back();
+
+        office.keeper("resume-exports monday.xml");
+        assert!(office.refused("export tuesday").contains("nothing waits"));
+        write_statement(shell, "70.00", &debits.concat());
+        assert!(office.keeper("reconcile 053.xml").contains("with 0.00 EUR to spare"));
+        let enrolled = office.keeper(&format!("enrol {address} --iban {THEIRS} --name Waiting"));
+        let to = enrolled.trim().rsplit(' ').next().unwrap();
+        office.keeper(&format!("assign {} {to}", listed(office, "holds 30.00")));
+        assert_eq!(office.keeper("unmatched").trim(), "Unmatched: 0.");
+        assert!(office.keeper("export tuesday").contains("<NbOfTxs>1</NbOfTxs><CtrlSum>30.00<"));
     });
 }

@@ -14,7 +14,8 @@ impl Book {
     /// Only the closings of the latest day are kept. One that is told again becomes the last.
     pub(super) fn note_closing(&self, account: &Party, closing: &Closing) -> Result<Outcome> {
         let row = (&account.iban, &closing.date, json(closing));
-        self.tables.write("DELETE FROM bank_closings WHERE iban = ? AND closing = ?", (row.0, &row.2))?;
+        self.tables
+            .write("DELETE FROM bank_closings WHERE iban = ? AND closing = ?", (row.0, &row.2))?;
         self.tables.write("INSERT INTO bank_closings VALUES (?, ?, ?)", row)?;
         let delete = "DELETE FROM bank_closings
                       WHERE iban = ?1 AND date < (SELECT max(date) FROM bank_closings WHERE iban = ?1)";
@@ -28,7 +29,8 @@ impl Book {
         }
         let insert = "INSERT INTO bank_stated VALUES (?1, ?2, ?3)
                       ON CONFLICT DO UPDATE SET is_in_balance = ?2 WHERE ?2 > is_in_balance";
-        self.tables.write(insert, (id, entry.is_in_balance, entry.size() > 1 || entry.is_lump_sum()))
+        self.tables
+            .write(insert, (id, entry.is_in_balance, entry.size() > 1 || entry.is_lump_sum()))
     }
 
     /// `None` until a statement has told a closing balance.

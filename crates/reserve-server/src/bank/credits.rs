@@ -39,16 +39,18 @@ impl Book {
         let Arrival { entry, transfer, members, payouts, sighting, doubt } = arrival;
         // A payout that came back goes to the member's own account, or it would be paid out again.
         let objection = match (&payouts[..], members.len()) {
-            ([], _) if arrival.is_undoing() => {
-                Some("it reverses or returns an earlier entry, which is no payout that the reserve knows")
-            }
+            ([], _) if arrival.is_undoing() => Some(
+                "it reverses or returns an earlier entry, which is no payout that the reserve knows",
+            ),
             // What has kept the entry in one piece is the reason.
             ([], 0) if entry.misfit.is_some() && entry.is_lump_sum() => None,
             ([], 0) => Some(NO_MEMBER),
             ([], 1) => None,
             ([], _) => Some("it has the references of several members"),
             ([_], _) if sighting.member.is_none() => Some(CAME_BACK),
-            ([payout], _) if self.payout(&payout.id)?.is_some_and(|it| it.1 == State::Cancelled) => {
+            ([payout], _)
+                if self.payout(&payout.id)?.is_some_and(|it| it.1 == State::Cancelled) =>
+            {
                 Some("it brings back a payout that was cancelled, and so refunded before")
             }
             ([payout], _) if payout.amount != transfer.amount => {

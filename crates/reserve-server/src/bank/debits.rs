@@ -15,7 +15,8 @@ use super::{
 };
 use crate::book::Book;
 
-const PAID_TWICE: &str = "its payout was booked or cancelled before, so it may have been paid twice";
+const PAID_TWICE: &str =
+    "its payout was booked or cancelled before, so it may have been paid twice";
 
 impl Book {
     /// With `is_detail`, it is part of a sum that was entered before.
@@ -52,9 +53,11 @@ impl Book {
             [] => "it is no payout that the reserve knows".into(),
             // If the payout has come back meanwhile, this takes that money again.
             [payout] if is_again => {
-                let is_certain = !is_unproved && (arrival.is_undoing() || self.has_shown(entry, sighting, payout)?);
+                let is_certain = !is_unproved
+                    && (arrival.is_undoing() || self.has_shown(entry, sighting, payout)?);
                 self.open_reversal(item, sighting, is_certain && is_understood)?;
-                self.take_back(item, arrival, is_certain && is_understood)?.unwrap_or(PAID_TWICE.into())
+                self.take_back(item, arrival, is_certain && is_understood)?
+                    .unwrap_or(PAID_TWICE.into())
             }
             _ if is_again => PAID_TWICE.into(),
             _ if total(payouts) == transfer.amount.0.into() => return Ok(Fate::Paid(booked)),
@@ -102,8 +105,13 @@ impl Book {
         }
         payouts.sort_by(|a, b| a.id.cmp(&b.id));
         payouts.dedup();
-        if payouts.is_empty() && !names.is_empty() && self.decision(id)? != Some(Some(Decision::Booked)) {
-            return Ok(refused("other debits have made those payouts: use --none if this one repeats them"));
+        if payouts.is_empty()
+            && !names.is_empty()
+            && self.decision(id)? != Some(Some(Decision::Booked))
+        {
+            return Ok(refused(
+                "other debits have made those payouts: use --none if this one repeats them",
+            ));
         }
         if total(&payouts) > item.transfer.amount.0.into() {
             return Ok(refused("those payouts add up to more than that debit"));

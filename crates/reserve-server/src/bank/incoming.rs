@@ -15,6 +15,7 @@ use crate::book::Book;
 const UNNAMED: &str = "the bank gave it no reference of its own, so it may repeat another entry";
 const REUSED: &str = "an entry with another date or amount has the same bank reference";
 const HIDDEN: &str = "an entry with the same bank reference did not show this transfer";
+const PART: &str = "it is part of a sum that was settled, so it may have been credited with that";
 const LOOK_ALIKE: &str = "another file had a transfer like it, under another bank reference";
 
 /// A transfer, with what the books know of it.
@@ -93,7 +94,8 @@ impl Book {
             return self.enter_new(id, entry, is_credit, arrivals, false, tally);
         };
         let is_proved = matches!(entry.reversal, Some(Reversal::AsWritten | Reversal::Opposite));
-        let is_same_amount = amount == signed(is_credit) || !is_proved && amount == -signed(is_credit);
+        let is_same_amount =
+            amount == signed(is_credit) || !is_proved && amount == -signed(is_credit);
         if amount.unsigned_abs() == entry.amount.0 {
             self.note_stated(id, entry)?;
         }
@@ -102,8 +104,9 @@ impl Book {
             return self.enter(account, id, entry, Some(REUSED), tally);
         }
         let is_credit = amount == signed(true);
-        if let Some(item) = lump_sum.filter(|_| !entry.is_lump_sum())
-            && self.retire_sum(&item, is_credit)?
+        let lump_sum = lump_sum.filter(|_| !entry.is_lump_sum());
+        if let Some(item) = &lump_sum
+            && self.retire_sum(item, is_credit)?
         {
             return self.enter_new(id, entry, is_credit, arrivals, true, tally);
         }
@@ -119,10 +122,12 @@ impl Book {
             return Ok(());
         }
         let told = transfers.iter();
-        let told = told.map(|it| (it.amount, &it.name, &it.iban, &it.text, &it.ids, &it.end_to_end_id));
+        let told =
+            told.map(|it| (it.amount, &it.name, &it.iban, &it.text, &it.ids, &it.end_to_end_id));
         let id = self.secret_hash("hidden", &(id, Vec::from_iter(told)));
+        let doubt = if lump_sum.is_some() { PART } else { HIDDEN };
         let amount = Amount(transfers.iter().map(|it| it.amount.0).sum());
-        self.enter(account, id, &Entry { amount, transfers, ..entry.clone() }, Some(HIDDEN), tally)
+        self.enter(account, id, &Entry { amount, transfers, ..entry.clone() }, Some(doubt), tally)
     }
 
     /// With `is_detail`, these transfers take the place of a sum that was entered before.
@@ -138,7 +143,9 @@ impl Book {
         let mut lump_sum = None;
         for (index, mut arrival) in (0u32..).zip(arrivals) {
             let item = self.item_name(id, entry, index);
-            if arrival.doubt.is_none() && self.has_look_alike(entry, is_credit, &arrival.sighting)? {
+            if arrival.doubt.is_none()
+                && self.has_look_alike(entry, is_credit, &arrival.sighting)?
+            {
                 arrival.doubt = Some(LOOK_ALIKE);
             }
             let fate = match is_credit {
@@ -207,12 +214,14 @@ impl Book {
             self.recall(part)?;
         }
         if !entry.is_credit && entry.reversal.is_none() {
-            let parts = if entry.shown.is_empty() { std::slice::from_ref(transfer) } else { &entry.shown };
+            let parts =
+                if entry.shown.is_empty() { std::slice::from_ref(transfer) } else { &entry.shown };
             parts.iter().try_for_each(|it| self.inherit(it))?;
         }
         let mut payouts = self.payouts_named(entry, transfer)?;
         // A member who pays in may quote a payout's id beside their reference.
-        if entry.is_credit && entry.reversal.is_none() && !transfer.is_return && !members.is_empty() {
+        if entry.is_credit && entry.reversal.is_none() && !transfer.is_return && !members.is_empty()
+        {
             payouts.retain(|it| transfer.ids.contains(&it.id));
         }
         let (member, payout) = match (&payouts[..], &members[..]) {
@@ -233,7 +242,9 @@ impl Book {
         }
         for arrival in arrivals.iter().filter(|it| it.payouts.is_empty()) {
             let credits = self.credits_like(&arrival.sighting)?;
-            if !arrival.members.is_empty() || credits.iter().any(|it| it.likeness > Likeness::Amount) {
+            if !arrival.members.is_empty()
+                || credits.iter().any(|it| it.likeness > Likeness::Amount)
+            {
                 return Ok(false);
             }
         }

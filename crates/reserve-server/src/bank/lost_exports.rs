@@ -100,10 +100,24 @@ impl Book {
 
     /// The id of `transfer` that this reserve has made for its amount.
     pub(super) fn own_id<'a>(&self, transfer: &'a Transfer) -> Option<&'a str> {
-        transfer.ids.iter().chain(&transfer.mentions).map(String::as_str).find(|id| {
-            let unchecked = id.get(..2 + SOURCE_LENGTH + SERIAL_LENGTH);
-            unchecked.is_some_and(|it| self.with_check(it, transfer.amount) == *id)
-        })
+        transfer
+            .ids
+            .iter()
+            .chain(&transfer.mentions)
+            .map(String::as_str)
+            .find(|id| self.is_own(id, transfer.amount))
+    }
+
+    /// Whether a stored payout has the amount and the source that its id vouches for.
+    pub(super) fn is_sound(&self, Payout { id, source, amount, .. }: &Payout) -> Result<bool> {
+        let query = "SELECT 1 FROM bank_inherited WHERE id = ?";
+        Ok(*source == self.holding_account(source_name(id))
+            && (self.is_own(id, *amount) || self.tables.0.prepare_cached(query)?.exists([id])?))
+    }
+
+    fn is_own(&self, id: &str, amount: Amount) -> bool {
+        let unchecked = id.get(..2 + SOURCE_LENGTH + SERIAL_LENGTH);
+        unchecked.is_some_and(|it| self.with_check(it, amount) == id)
     }
 
     fn with_check(&self, unchecked: &str, amount: Amount) -> String {

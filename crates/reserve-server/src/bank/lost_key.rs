@@ -4,7 +4,7 @@
 //! repeats each `send-back`. A payout's id names its account only under the lost key. So an inherited
 //! payout finds its money by its amount and payee, and the keeper is asked about the rest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use harbormint_bank::{
     Party, Payout, Transfer, currency,
@@ -12,10 +12,7 @@ use harbormint_bank::{
     pain,
 };
 use harbormint_protocol::{Account, Amount};
-use harbormint_reserve::{
-    Direction::Debit,
-    Holding, Movement,
-};
+use harbormint_reserve::{Direction::Debit, Holding, Movement};
 use rusqlite::Result;
 
 use super::{
@@ -53,10 +50,16 @@ impl Book {
 
     /// The id of `transfer` that the former reserve may have made.
     pub(super) fn foreign_id(&self, transfer: &Transfer) -> Option<String> {
-        let ids = [&transfer.end_to_end_id].into_iter().chain(&transfer.ids);
-        let mut ids = ids.flat_map(|it| pain::ids_in(it)).chain(transfer.mentions.clone());
-        let is_foreign = self.is_successor() && transfer.amount > Amount::ZERO && self.own_id(transfer).is_none();
-        ids.next().filter(|_| is_foreign)
+        if !self.is_successor()
+            || transfer.amount == Amount::ZERO
+            || self.own_id(transfer).is_some()
+        {
+            return None;
+        }
+        let ids = transfer.ids.iter().flat_map(|it| pain::ids_in(it));
+        let mut ids = BTreeSet::from_iter(ids.chain(transfer.mentions.clone()));
+        // A sum does not tell what each of its payouts was for.
+        ids.pop_first().filter(|_| ids.is_empty())
     }
 
     /// The inherited payouts that no account is debited for, with or without those that the keeper has dismissed.
@@ -76,7 +79,10 @@ impl Book {
         let items: Vec<Item> = self.json_rows(query, [json(&Decision::SendBack)])?;
         for payout in payouts {
             for Item { id, transfer, .. } in &items {
-                if transfer.is_with(&payout.payee.iban) && transfer.amount == payout.amount && self.cover(&payout, self.suspense_account(id))? {
+                if transfer.is_with(&payout.payee.iban)
+                    && transfer.amount == payout.amount
+                    && self.cover(&payout, self.suspense_account(id))?
+                {
                     break;
                 }
             }
@@ -97,15 +103,19 @@ impl Book {
             return Ok(());
         }
         let query = "SELECT id, source FROM bank_inherited WHERE source IS NOT NULL";
-        let row = |row: &rusqlite::Row| Ok((source_name(row.get_ref(0)?.as_str()?).into(), Account(row.get(1)?)));
+        let row = |row: &rusqlite::Row| {
+            Ok((source_name(row.get_ref(0)?.as_str()?).into(), Account(row.get(1)?)))
+        };
         let known: BTreeMap<String, Account> =
             self.tables.0.prepare(query)?.query_map((), row)?.collect::<Result<_>>()?;
-        let mut paid_in = BTreeMap::from_iter(self.without_payee(usize::MAX)?.into_iter().map(|it| (it.0, 0)));
+        let mut paid_in =
+            BTreeMap::from_iter(self.without_payee(usize::MAX)?.into_iter().map(|it| (it.0, 0)));
         known.values().for_each(|it| _ = paid_in.remove(it));
         let step = self.unit().as_ref().and_then(currency::step).map_or(1, |it| u128::from(it.0));
         let mut reached = BTreeMap::<u128, Vec<Account>>::new();
         self.tables.replay(|movement| {
-            if let (Movement::Payout { .. }, Some((_, Some(to), amount))) = (&movement, movement.flow())
+            if let (Movement::Payout { .. }, Some((_, Some(to), amount))) =
+                (&movement, movement.flow())
                 && let Some(sum) = paid_in.get_mut(&to)
             {
                 *sum += u128::from(amount.0);
@@ -128,25 +138,37 @@ impl Book {
     }
 
     /// The keeper's decision about the inherited payout `id`, unless there is none by that id.
-    pub(super) fn settle_inherited(&mut self, id: &str, decision: Decision, is_replay: bool) -> Result<Option<Outcome>> {
+    pub(super) fn settle_inherited(
+        &mut self,
+        id: &str,
+        decision: Decision,
+        is_replay: bool,
+    ) -> Result<Option<Outcome>> {
         let query = "SELECT source FROM bank_inherited WHERE id = ?";
         let source = self.tables.read(query, [id], |row| row.get::<_, Option<[u8; 32]>>(0))?;
-        let (Some(source), Some((payout, state))) = (source, self.payout(id)?) else { return Ok(None) };
+        let (Some(source), Some((payout, state))) = (source, self.payout(id)?) else {
+            return Ok(None);
+        };
         Ok(Some(match (source.map(Account), decision) {
             (Some(source), Decision::Assign(account)) if source == account => Outcome::Done,
             (Some(_), _) => refused("an account is debited for that payout already"),
             (None, _) if state == State::Cancelled => refused("that payout is cancelled"),
             (None, Decision::Dismiss) => {
-                self.tables.write("UPDATE bank_inherited SET is_dismissed = 1 WHERE id = ?", [id])?;
+                self.tables
+                    .write("UPDATE bank_inherited SET is_dismissed = 1 WHERE id = ?", [id])?;
                 Outcome::Done
             }
             (None, Decision::Assign(account)) if Holding::of(account).is_none() && !is_replay => {
-                refused("that is a member's own account: add --from-records if they cashed out from it")
+                refused(
+                    "that is a member's own account: add --from-records if they cashed out from it",
+                )
             }
-            (None, Decision::Assign(account)) => match !self.is_mint(account) && self.cover(&payout, account)? {
-                true => Outcome::Done,
-                false => refused("that account cannot cover it"),
-            },
+            (None, Decision::Assign(account)) => {
+                match !self.is_mint(account) && self.cover(&payout, account)? {
+                    true => Outcome::Done,
+                    false => refused("that account cannot cover it"),
+                }
+            }
             (None, _) => refused("it is a debit"),
         }))
     }
@@ -154,7 +176,8 @@ impl Book {
     /// The account that a cancelled payout goes back to, unless none was debited for it.
     pub(super) fn debited_for(&self, payout: &Payout) -> Result<Option<Account>> {
         let query = "SELECT source FROM bank_inherited WHERE id = ?";
-        let source = self.tables.read(query, [&payout.id], |row| row.get::<_, Option<[u8; 32]>>(0))?;
+        let source =
+            self.tables.read(query, [&payout.id], |row| row.get::<_, Option<[u8; 32]>>(0))?;
         Ok(source.map_or(Some(payout.source), |it| it.map(Account)))
     }
 
@@ -162,7 +185,9 @@ impl Book {
     pub(super) fn release(&mut self, address: Account, member: Account) -> Result<Outcome> {
         self.cover_cash_outs()?;
         if self.without_payee(usize::MAX)?.iter().all(|it| it.0 != address) {
-            return Ok(refused("nothing waits at that address for an IBAN that the reserve has lost"));
+            return Ok(refused(
+                "nothing waits at that address for an IBAN that the reserve has lost",
+            ));
         }
         if self.is_mint(member) || member == address {
             return Ok(refused("that is no member's account"));

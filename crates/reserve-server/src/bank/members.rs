@@ -13,8 +13,11 @@ use harbormint_protocol::{Account, Amount, Unit};
 use harbormint_reserve::{BankAccount, CashOut, Enrolled, Enrolment, Holding, Rejection};
 use rusqlite::Result;
 
-use super::{json, long_code, refused};
-use crate::book::{Answer, Book};
+use super::{from_json, json, long_code, refused};
+use crate::{
+    book::{Answer, Book},
+    fingerprints::rot,
+};
 
 pub(crate) const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS bank_members (
@@ -136,8 +139,12 @@ impl Book {
 
     /// The member for whom a cash-out account was made.
     pub(crate) fn member_behind(&self, account: Account) -> Result<Option<Account>> {
-        let query = "SELECT member FROM bank_payees WHERE account = ?";
-        self.tables.read(query, [account.0], |row| row.get(0).map(Account))
+        let query = "SELECT party, member FROM bank_payees WHERE account = ?";
+        let row = |row: &rusqlite::Row| Ok((from_json(row)?, Account(row.get(1)?)));
+        let Some((payee, member)) = self.tables.read(query, [account.0], row)? else {
+            return Ok(None);
+        };
+        (self.cash_out_account(member, &payee) == account).then_some(Some(member)).ok_or_else(rot)
     }
 
     /// An account that has had money is never dropped, although it is empty.

@@ -192,7 +192,8 @@ impl Book {
             at_bank: self.at_bank(account)?,
             unmatched_count: count("SELECT count(*) FROM bank_unmatched WHERE decision IS NULL")?,
             unmatched: self.undecided()?,
-            payouts: self.json_rows(&format!("SELECT payout {open} ORDER BY rowid LIMIT 1000"), ())?,
+            payouts: self
+                .json_rows(&format!("SELECT payout {open} ORDER BY rowid LIMIT 1000"), ())?,
             without_payee: self.without_payee(1000)?,
             waiting_debits: self.waiting_debits()?,
             is_successor: self.is_successor(),
@@ -234,7 +235,8 @@ impl Book {
         cause: (&str, &str),
     ) -> Result<()> {
         let adjustment = self.adjustment(direction, account, amount, cause)?;
-        if amount == Amount::ZERO || !self.tables.adjustments_with(adjustment.reference)?.is_empty() {
+        if amount == Amount::ZERO || !self.tables.adjustments_with(adjustment.reference)?.is_empty()
+        {
             return Ok(());
         }
         self.make(&Movement::Adjustment(adjustment))

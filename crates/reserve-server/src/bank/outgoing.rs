@@ -14,7 +14,11 @@ use harbormint_reserve::{
 };
 use rusqlite::Result;
 
-use super::{from_json, json, long_code, payouts::{Event, State}, refused};
+use super::{
+    from_json, json, long_code,
+    payouts::{Event, State},
+    refused,
+};
 use crate::{book::Book, fingerprints::rot};
 
 impl Book {
@@ -26,8 +30,13 @@ impl Book {
         payer: Party,
     ) -> Result<Outcome> {
         let query = "SELECT batch FROM bank_batches WHERE name = ?";
-        if let Some(batch) = self.tables.read(query, [name], from_json)? {
-            return Ok(match self.payouts_of(name)?.iter().any(|it| it.1 != State::Exported) {
+        if let Some(batch) = self.tables.read(query, [name], from_json::<Batch>)? {
+            // Each payout is stored twice, so rot in either shows.
+            let stored = self.payouts_of(name)?;
+            if !batch.payouts.iter().all(|it| stored.iter().any(|stored| stored.0 == *it)) {
+                return Err(rot());
+            }
+            return Ok(match stored.iter().any(|it| it.1 != State::Exported) {
                 true => refused("the bank has had the file of that name already: give a new name"),
                 false => Outcome::ExportedBefore(batch),
             });
@@ -69,7 +78,9 @@ impl Book {
 
     /// Returns what waits at `source` to its member, or to the list.
     fn give_back(&mut self, source: Account) -> Result<()> {
-        let Some(member) = self.member_behind(source)? else { return self.reopen_sent_back(source) };
+        let Some(member) = self.member_behind(source)? else {
+            return self.reopen_sent_back(source);
+        };
         self.move_all(source, member)
     }
 

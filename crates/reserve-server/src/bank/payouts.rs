@@ -64,7 +64,14 @@ impl Book {
     }
 
     pub(super) fn payout(&self, id: &str) -> Result<Option<(Payout, State)>> {
-        self.tables.read("SELECT payout, state FROM bank_payouts WHERE id = ?", [id], with_state)
+        let query = "SELECT payout, state FROM bank_payouts WHERE id = ?";
+        let found = self.tables.read(query, [id], with_state)?;
+        let is_sound = |it: &(Payout, _)| Ok(it.0.id == id && self.is_sound(&it.0)?);
+        found
+            .as_ref()
+            .map_or(Ok::<_, rusqlite::Error>(true), is_sound)?
+            .then_some(found)
+            .ok_or_else(rot)
     }
 
     /// The payouts of the export `name`, in the order of its file.

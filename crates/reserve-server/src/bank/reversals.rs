@@ -40,11 +40,18 @@ pub(super) struct Candidate {
 
 impl Book {
     /// Enters the reversal `item`, and returns what to tell the keeper.
-    pub(super) fn reverse(&mut self, item: &str, arrival: &Arrival, is_certain: bool) -> Result<String> {
+    pub(super) fn reverse(
+        &mut self,
+        item: &str,
+        arrival: &Arrival,
+        is_certain: bool,
+    ) -> Result<String> {
         self.open_reversal(item, &arrival.sighting, is_certain)?;
         let verb = if is_certain { "reverses" } else { "may reverse" };
         let open = match arrival.sighting.member {
-            Some(member) => format!("it {verb} a credit of {}, which is not taken back", Address(member)),
+            Some(member) => {
+                format!("it {verb} a credit of {}, which is not taken back", Address(member))
+            }
             None => format!("it {verb} a credit, which is not taken back"),
         };
         Ok(self.take_back(item, arrival, is_certain)?.unwrap_or(open))
@@ -58,7 +65,7 @@ impl Book {
         is_certain: bool,
     ) -> Result<Option<String>> {
         let mut credits = self.credits_like(&arrival.sighting)?;
-        let best = credits.iter().map(|it| it.likeness).max().filter(|it| *it > Likeness::Amount);
+        let best = credits.iter().map(|it| it.likeness).max();
         credits.retain(|it| Some(it.likeness) == best);
         // One that is listed beside one that was made may only repeat that.
         if credits.iter().any(|it| it.holder.is_some()) {
@@ -66,11 +73,18 @@ impl Book {
         }
         let owner = |it: &Candidate| it.holder.map(|it| it.0).or(it.sighting.member);
         let is_one_owner = credits.windows(2).all(|it| owner(&it[0]) == owner(&it[1]));
-        let is_certain = is_certain && best >= Some(Likeness::Purpose) && is_one_owner;
+        if best == Some(Likeness::Amount) && !is_one_owner {
+            return Ok(None);
+        }
+        let is_alike = best >= Some(Likeness::Purpose);
+        let is_certain = is_certain && is_alike && is_one_owner;
         for credit in &credits {
             let template = self.item_for(&credit.item, arrival, true, REVERSED.into())?;
             if self.undo(credit, template, is_certain)? {
-                self.close_reversal(item)?;
+                // Otherwise its true credit may be yet to come.
+                if is_alike {
+                    self.close_reversal(item)?;
+                }
                 return Ok(Some(outcome(owner(credit), is_certain)));
             }
         }
@@ -85,9 +99,13 @@ impl Book {
         };
         for credit in self.credits_like(&sighting)? {
             let template = Item { id: credit.item.clone(), is_credit: true, ..item.clone() };
-            if credit.holder.is_some_and(|it| it.0 == member) && self.undo(&credit, template, true)? {
+            if credit.holder.is_some_and(|it| it.0 == member)
+                && self.undo(&credit, template, true)?
+            {
                 self.close_reversal(&item.id)?;
-                return self.decide(&item.id, Some(Decision::Assign(member))).map(|()| Outcome::Done);
+                return self
+                    .decide(&item.id, Some(Decision::Assign(member)))
+                    .map(|()| Outcome::Done);
             }
         }
         Ok(refused("that member has had no such credit, or has paid from their account since"))
@@ -101,7 +119,8 @@ impl Book {
                      FROM bank_reversals JOIN bank_unmatched ON id = bank_reversals.item
                      WHERE amount IN (?, ?) OR member = ?";
         let values = (credit.amount.0, entry.amount.0, credit.member.map(|it| it.0));
-        let row = |row: &rusqlite::Row| Ok((from_json(row)?, row.get(1)?, row.get(2)?, row.get(3)?));
+        let row =
+            |row: &rusqlite::Row| Ok((from_json(row)?, row.get(1)?, row.get(2)?, row.get(3)?));
         let open: Vec<(Sighting, String, bool, bool)> =
             self.tables.0.prepare_cached(query)?.query_map(values, row)?.collect::<Result<_>>()?;
         let ranked = open.iter().map(|it| (it.0.likeness(credit), it.3, it));
@@ -130,12 +149,19 @@ impl Book {
             Some(member) => credit.member == Some(member) || reversal.likeness(credit).is_some(),
             None => reversal.amount != credit.amount || reversal.likeness(credit).is_some(),
         };
-        let is_held = open.iter().any(|(reversal, .., is_undecided)| *is_undecided && may_undo(reversal));
+        let is_held =
+            open.iter().any(|(reversal, .., is_undecided)| *is_undecided && may_undo(reversal));
         Ok(if is_held { Meeting::Perhaps } else { Meeting::Nothing })
     }
 
-    pub(super) fn open_reversal(&self, item: &str, sighting: &Sighting, is_certain: bool) -> Result<()> {
-        let row = (item, sighting.amount.0, sighting.member.map(|it| it.0), is_certain, json(sighting));
+    pub(super) fn open_reversal(
+        &self,
+        item: &str,
+        sighting: &Sighting,
+        is_certain: bool,
+    ) -> Result<()> {
+        let row =
+            (item, sighting.amount.0, sighting.member.map(|it| it.0), is_certain, json(sighting));
         self.tables.write("REPLACE INTO bank_reversals VALUES (?, ?, ?, ?, ?)", row)
     }
 
@@ -162,7 +188,11 @@ impl Book {
     /// Takes `credit` off the books if `is_certain`, and otherwise lists it as `template`. Returns whether it could.
     fn undo(&mut self, credit: &Candidate, template: Item, is_certain: bool) -> Result<bool> {
         let (id, amount) = (&credit.item, credit.sighting.amount);
-        let item = Item { reason: REVERSED.into(), may_repeat: Some(false), ..self.item(id)?.unwrap_or(template) };
+        let item = Item {
+            reason: REVERSED.into(),
+            may_repeat: Some(false),
+            ..self.item(id)?.unwrap_or(template)
+        };
         let is_undone = match credit.holder {
             Some((member, cause)) => self.debit_member(member, amount, (cause, id))?,
             None => self.tables.balance(self.suspense_account(id))? >= amount,
@@ -172,7 +202,9 @@ impl Book {
         }
         self.put_item(&item)?;
         match (credit.holder, is_certain) {
-            (None, true) => self.decide(id, None).and_then(|()| self.settle(id, Decision::Dismiss).map(drop))?,
+            (None, true) => {
+                self.decide(id, None).and_then(|()| self.settle(id, Decision::Dismiss).map(drop))?
+            }
             (None, false) => self.decide(id, None).and_then(|()| self.stop_awaiting(id))?,
             (Some(_), _) => self.decide(id, Some(Decision::Dismiss))?,
         }
@@ -186,7 +218,12 @@ impl Book {
     }
 
     /// Undoes the credit that has this `cause` under its own reference, so that the journal shows it for what it is.
-    fn debit_member(&mut self, account: Account, amount: Amount, cause: (&str, &str)) -> Result<bool> {
+    fn debit_member(
+        &mut self,
+        account: Account,
+        amount: Amount,
+        cause: (&str, &str),
+    ) -> Result<bool> {
         let credit = self.adjustment(Credit, account, amount, cause)?;
         let line = self.tables.number(credit.id(&self.identity.public()).0)?;
         let may = self.tables.last_transfer(account)? < line

@@ -28,7 +28,8 @@ impl Book {
         is_credit: bool,
         sighting: &Sighting,
     ) -> Result<()> {
-        let (amount, member) = (signed(sighting.amount.0, is_credit), sighting.member.map(|it| it.0));
+        let (amount, member) =
+            (signed(sighting.amount.0, is_credit), sighting.member.map(|it| it.0));
         let row = (item, id, entry.file, &entry.date, amount, member, json(sighting));
         self.tables.write("REPLACE INTO bank_sightings VALUES (?, ?, ?, ?, ?, ?, ?)", row)
     }
@@ -56,13 +57,15 @@ impl Book {
         let query = "SELECT sighting, item FROM bank_sightings WHERE entry = ? ORDER BY rowid";
         let mut query = self.tables.0.prepare_cached(query)?;
         let rows = query.query_map([id], with_item)?;
-        let rows = rows.map(|it| it.map(|(sighting, item)| (sighting.without(&account.iban), item)));
+        let rows =
+            rows.map(|it| it.map(|(sighting, item)| (sighting.without(&account.iban), item)));
         let (earlier, items): (Vec<Sighting>, Vec<String>) = rows.collect::<Result<_>>()?;
         // Reserves before version 10 kept no sighting of a debit.
         if earlier.is_empty() && !is_credit {
             let adopt = |(index, arrival): (u32, &Arrival)| {
                 let item = self.item_name(id, entry, index);
-                self.record_sighting(id, &item, entry, false, &arrival.sighting).map(|()| Some(item))
+                self.record_sighting(id, &item, entry, false, &arrival.sighting)
+                    .map(|()| Some(item))
             };
             return (0..).zip(arrivals).map(adopt).collect();
         }
@@ -79,23 +82,14 @@ impl Book {
     }
 
     /// Whether another file has shown what may be the same transfer.
-    pub(super) fn has_look_alike(&self, entry: &Entry, is_credit: bool, new: &Sighting) -> Result<bool> {
-        // An index leads to each near day, and two of its ranges skip this file's own rows. So the
-        // time does not grow with old transfers. One with no day is near to all.
-        let days = (-DAYS_APART_MAX..=DAYS_APART_MAX).map(|it| format!("date(?4, '{it} days')"));
-        let is_near = match entry.date.is_empty() {
-            true => "?4 = ''".into(),
-            false => format!("date IN ('', ?4, {})", Vec::from_iter(days).join(", ")),
-        };
+    pub(super) fn has_look_alike(
+        &self,
+        entry: &Entry,
+        is_credit: bool,
+        new: &Sighting,
+    ) -> Result<bool> {
         let others = |amount: u64, condition: &str, value: &dyn ToSql| {
-            let half = |side| {
-                format!(
-                    "SELECT sighting FROM bank_sightings
-                     WHERE amount = ?1 AND {condition} AND {is_near} AND report {side} ?3"
-                )
-            };
-            let mut query =
-                self.tables.0.prepare_cached(&[half('<'), half('>')].join(" UNION ALL "))?;
+            let mut query = self.tables.0.prepare_cached(&near(condition, &entry.date))?;
             let values = (signed(amount, is_credit), value, entry.file, &entry.date);
             let is_part = amount != new.amount.0;
             let mut matches = query
@@ -120,7 +114,12 @@ impl Book {
     }
 
     /// Whether the file of `entry` has shown another debit of `payout` than `debit`.
-    pub(super) fn has_shown(&self, entry: &Entry, debit: &Sighting, payout: &Payout) -> Result<bool> {
+    pub(super) fn has_shown(
+        &self,
+        entry: &Entry,
+        debit: &Sighting,
+        payout: &Payout,
+    ) -> Result<bool> {
         let query = "SELECT 1 FROM bank_sightings
                      WHERE amount = ? AND member IS ? AND report = ? AND sighting ->> 'payout' = ?";
         let member = debit.member.map(|it| it.0);
@@ -130,7 +129,8 @@ impl Book {
 
     /// The credits with the amount of `reversal` that have its member or payer, or else any. The latest is first.
     pub(super) fn credits_near(&self, reversal: &Sighting) -> Result<Vec<(Sighting, String)>> {
-        let select = "SELECT sighting, item, date, rowid AS place FROM bank_sightings WHERE amount = ?1";
+        let select =
+            "SELECT sighting, item, date, rowid AS place FROM bank_sightings WHERE amount = ?1";
         let order = "ORDER BY date DESC, place DESC";
         let query = format!(
             "{select} AND member = ?2 UNION {select} AND sighting ->> 'iban' = ?3 AND ?3 != '' {order}"
@@ -147,10 +147,51 @@ impl Book {
     }
 }
 
+/// The query for sightings of the amount `?1` that meet `condition`, in other files than `?3`, near the day `?4`.
+///
+/// An index leads to each near day, and two of its ranges skip the file's own rows. So the time does
+/// not grow with old transfers. One with no day is near to all.
+fn near(condition: &str, day: &str) -> String {
+    let days = (-DAYS_APART_MAX..=DAYS_APART_MAX).map(|it| format!("date(?4, '{it} days')"));
+    let is_near = match day.is_empty() {
+        true => "?4 = ''".into(),
+        false => format!("date IN ('', ?4, {})", Vec::from_iter(days).join(", ")),
+    };
+    let select = "SELECT sighting FROM bank_sightings WHERE amount = ?1";
+    ['<', '>']
+        .map(|side| format!("{select} AND {condition} AND {is_near} AND report {side} ?3"))
+        .join(" UNION ALL ")
+}
+
 fn signed(amount: u64, is_credit: bool) -> i64 {
     amount.cast_signed() * if is_credit { 1 } else { -1 }
 }
 
 fn with_item(row: &Row) -> Result<(Sighting, String)> {
     Ok((from_json(row)?, row.get(1)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use rusqlite::{Connection, StatementStatus};
+
+    use super::*;
+
+    #[test]
+    fn the_search_for_a_look_alike_passes_no_old_transfer_and_none_of_its_own_file() {
+        let database = Connection::open_in_memory().unwrap();
+        database.execute_batch(crate::bank::SCHEMA).unwrap();
+        for number in 0..2000 {
+            let (file, day) = [([1u8], "2027-01-05"), ([2], "2027-04-06")][number % 2];
+            let insert =
+                r#"INSERT INTO bank_sightings VALUES (?, x'', ?, ?, 50, NULL, '{"iban":""}')"#;
+            database.execute(insert, (number.to_string(), file, day)).unwrap();
+        }
+        for (condition, value) in [(OF_MEMBER, None), (OF_PAYER, Some(""))] {
+            let mut query = database.prepare(&near(condition, "2027-04-06")).unwrap();
+            assert!(!query.exists((50, value, [2u8], "2027-04-06")).unwrap());
+            assert!(query.get_status(StatementStatus::VmStep) < 1000, "{condition}");
+            assert!(query.exists((50, value, [2u8], "2027-01-10")).unwrap());
+        }
+    }
 }

@@ -15,7 +15,13 @@ use crate::book::Book;
 const ANSWER_TRANSFERS: usize = 1000;
 
 impl Book {
-    pub(super) fn item_for(&self, id: &str, arrival: &Arrival, is_credit: bool, reason: String) -> Result<Item> {
+    pub(super) fn item_for(
+        &self,
+        id: &str,
+        arrival: &Arrival,
+        is_credit: bool,
+        reason: String,
+    ) -> Result<Item> {
         let query = "SELECT coalesce(max(rowid), 0) FROM bank_payouts";
         Ok(Item {
             id: id.into(),
@@ -64,7 +70,8 @@ impl Book {
     pub(super) fn undecided(&self) -> Result<Vec<Item>> {
         let query = "SELECT item FROM bank_unmatched WHERE decision IS NULL ORDER BY rowid";
         let mut query = self.tables.0.prepare_cached(query)?;
-        let (mut rows, mut items, mut size) = (query.query_map((), from_json::<Item>)?, Vec::new(), 0);
+        let (mut rows, mut items, mut size) =
+            (query.query_map((), from_json::<Item>)?, Vec::new(), 0);
         while size < ANSWER_TRANSFERS
             && let Some(item) = rows.next().transpose()?
         {
@@ -100,7 +107,9 @@ impl Book {
         let held = self.tables.balance(account)?.min(amount);
         match decision {
             Decision::Dismiss => self.post(Debit, account, held, ("settled", id))?,
-            Decision::Assign(member) if !item.is_credit => return self.assign_reversal(&item, member),
+            Decision::Assign(member) if !item.is_credit => {
+                return self.assign_reversal(&item, member);
+            }
             _ if held < amount || held == Amount::ZERO => {
                 return Ok(refused("it is a debit, or its money is gone"));
             }

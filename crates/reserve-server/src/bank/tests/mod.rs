@@ -1,0 +1,130 @@
+mod history;
+
+use harbormint_bank::{Entry, Transfer, camt, orders::Decision};
+use harbormint_crypto::ed25519::SigningKey;
+use harbormint_reserve::Terms;
+use rusqlite::Connection;
+
+use super::*;
+
+const MEMBER: Account = Account([2; 32]);
+const PAYER: &str = "DE89370400440532013000";
+
+const OURS: &str = "DE02120300000000202051";
+
+fn ours() -> Party {
+    Party::new(OURS, "Mint").unwrap()
+}
+
+fn new_book() -> Book {
+    let (key, database) = (SigningKey::from_seed([1; 32]), Connection::open_in_memory());
+    Book::open(database.unwrap(), key, Terms::PLAY, 0).unwrap()
+}
+
+fn import(book: &mut Book, file: &str) {
+    let euros = Unit { code: "EUR".into(), decimals: 2 };
+    let camt::History { entries, closing } = camt::read(file.as_bytes(), OURS, &euros).unwrap();
+    assert!(matches!(book.import(&ours(), entries).unwrap(), Outcome::Imported(_)));
+    closing.inspect(|it| drop(book.note_closing(&ours(), it).unwrap()));
+}
+
+/// A book that has been shown one transfer for a member whom it does not know, in a file for each
+/// of the `ibans`, and under a new bank reference each time.
+fn after_files(ibans: [&str; 2]) -> Book {
+    let mut book = new_book();
+    for (file, iban) in (0u8..).zip(ibans) {
+        let (amount, text) = (Amount(11), book.reference_of(MEMBER));
+        let entry = Entry {
+            reference: file.to_string(),
+            file: [file; 32],
+            is_notification: true,
+            date: "2027-01-08".into(),
+            is_credit: true,
+            amount,
+            transfers: vec![Transfer { amount, text, iban: iban.into(), ..Transfer::default() }],
+            ..Entry::default()
+        };
+        book.import(&ours(), vec![entry]).unwrap();
+    }
+    book
+}
+
+#[test]
+fn a_member_who_enrols_late_gets_once_what_two_files_have_shown() {
+    for ibans in [["", PAYER], [PAYER, ""], ["", ""], [PAYER, PAYER]] {
+        let mut book = after_files(ibans);
+        book.enrol(MEMBER, None).unwrap();
+        assert_eq!(book.tables.balance(MEMBER).unwrap(), Amount(11), "{ibans:?}");
+        assert_eq!(book.books(&ours()).unwrap().unmatched_count, 1, "{ibans:?}");
+    }
+}
+
+#[test]
+fn a_dismissed_repeat_is_no_money_that_the_bank_has_booked_since() {
+    let mut book = after_files([PAYER, PAYER]);
+    let repeat = book.undecided().unwrap().pop().unwrap();
+    book.settle(&repeat.id, Decision::Dismiss).unwrap();
+    for (day, closing) in [("2027-01-07", "0"), ("2027-01-09", "0.11")] {
+        import(&mut book, &history::statement(&history::balance("CLBD", closing, day)));
+        let books = book.books(&ours()).unwrap();
+        assert_eq!((books.supply, books.at_bank), (Amount(11), Some(11)), "{day}");
+    }
+}
+
+fn exported() -> (Book, String) {
+    let mut book = new_book();
+    let payee = Party::new(PAYER, "Ada").unwrap();
+    let Ok(Outcome::Enrolled { cash_out: Some(address), .. }) = book.enrol(MEMBER, Some(payee))
+    else {
+        panic!("not enrolled")
+    };
+    book.post(Direction::Credit, address, Amount(3000), ("test", "")).unwrap();
+    book.export("monday", String::new(), Amount(1), ours()).unwrap();
+    let id = book.payouts_of("monday").unwrap().remove(0).0.id;
+    (book, id)
+}
+
+#[test]
+fn a_payout_whose_rows_have_rotted_is_not_refunded_or_printed() {
+    for rot in [
+        "UPDATE bank_payouts SET payout = replace(payout, '3000', '7000')",
+        "UPDATE bank_payees SET member = zeroblob(32)",
+    ] {
+        let (mut book, id) = exported();
+        book.tables.write(rot, ()).unwrap();
+        assert!(book.cancel(&id).is_err(), "{rot}");
+    }
+    let (mut book, _) = exported();
+    book.tables
+        .write("UPDATE bank_batches SET batch = replace(batch, '3000', '7000')", ())
+        .unwrap();
+    assert!(book.export("monday", String::new(), Amount(1), ours()).is_err());
+}
+
+/// Such a reserve kept no sighting of a debit, and none of the bank's ids and marks.
+#[test]
+fn files_that_version_9_has_imported_bring_nothing_new() {
+    let (mut book, id) = exported();
+    let entry = |reference: &str, way: &str, text: &str| {
+        format!(
+            "<Ntry><Amt Ccy='EUR'>30</Amt><CdtDbtInd>{way}</CdtDbtInd><Sts>BOOK</Sts>\
+             <AcctSvcrRef>{reference}</AcctSvcrRef><NtryDtls><TxDtls><Refs><UETR>{reference}</UETR></Refs>\
+             <RmtInf><Ustrd>{text}</Ustrd></RmtInf></TxDtls></NtryDtls></Ntry>"
+        )
+    };
+    let entries =
+        [("A", "CRDT", &*book.reference_of(MEMBER)), ("B", "DBIT", &id), ("C", "DBIT", "fee")]
+            .map(|(reference, way, text)| entry(reference, way, text));
+    let file = history::statement(&entries.concat());
+    import(&mut book, &file);
+    let as_before = "
+        DELETE FROM bank_sightings WHERE amount < 0;
+        UPDATE bank_sightings SET report = x'00', sighting = json_remove(
+            sighting, '$.payout', '$.uetr', '$.transaction_id', '$.bank_reference', '$.is_reversal');
+        UPDATE bank_unmatched SET item = json_remove(item, '$.shown', '$.may_repeat', '$.payouts_before');
+        UPDATE bank_payouts SET state = 'exported';";
+    book.tables.0.execute_batch(as_before).unwrap();
+    import(&mut book, &file);
+    let Books { supply, under_way, unmatched_count, .. } = book.books(&ours()).unwrap();
+    assert_eq!((supply, under_way, unmatched_count), (Amount(3000), Amount::ZERO, 1));
+}
