@@ -27,6 +27,16 @@ pub struct History {
     pub closing: Option<Closing>,
 }
 
+impl History {
+    /// Puts the entries first that the reserve knows. A known transfer that this file shows too is
+    /// not what a new one repeats, and the reserve must hear of that before it judges the new one.
+    pub fn put_known_first(&mut self, are_known: Vec<bool>) {
+        let mut entries = Vec::from_iter(take(&mut self.entries).into_iter().zip(are_known));
+        entries.sort_by_key(|(_, is_known)| !is_known);
+        self.entries = entries.into_iter().map(|(entry, _)| entry).collect();
+    }
+}
+
 /// Why nothing of a file can be used.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]

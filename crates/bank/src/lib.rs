@@ -174,7 +174,7 @@ impl Entry {
     }
 
     /// Entries are entered in this order: debits, reversals that are written as credits, and the rest.
-    pub fn turn(&self) -> u8 {
+    fn turn(&self) -> u8 {
         if self.is_credit { 1 + u8::from(self.reversal.is_none()) } else { 0 }
     }
 }

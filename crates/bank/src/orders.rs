@@ -31,6 +31,8 @@ pub enum Order {
     },
     /// Asks for the reserve's bank account.
     Account,
+    /// Asks which entries are imported, by whether each is a credit and by its reference.
+    Known(Vec<(bool, String)>),
     Import(Vec<Entry>),
     /// Tells a closing balance, once the entries of its file are imported.
     Close(Closing),
@@ -110,6 +112,7 @@ pub enum Outcome {
         cash_out: Option<Account>,
     },
     Account(Party),
+    Known(Vec<bool>),
     Imported(Tally),
     Exported(Option<Batch>),
     /// The name had this batch already.
@@ -169,6 +172,9 @@ pub struct Books {
     pub unmatched: Vec<Item>,
     /// The oldest thousand that are under way.
     pub payouts: Vec<Payout>,
+    pub payouts_count: u64,
+    /// Cash-outs and transfers to send back that wait for an export.
+    pub waiting_count: u64,
     /// Up to a thousand cash-out addresses that hold money, and whose IBAN is not known.
     pub without_payee: Vec<(Account, Amount)>,
     pub waiting_debits: Vec<WaitingDebit>,

@@ -38,7 +38,8 @@ pub struct Sighting {
 pub enum Likeness {
     /// Only the amount.
     Amount,
-    /// The payer's account too, which may have paid for several members.
+    /// The payer's account, which may have paid for several members. Or the purpose, if the credit
+    /// lacks the reversal's end-to-end id.
     Payer,
     /// The member, the text or the payout.
     Purpose,
@@ -83,11 +84,16 @@ impl Sighting {
             let is_refund = self.amount == credit.amount && credit.names(&self.payout);
             return is_refund.then_some(Likeness::Purpose);
         }
+        // One with a member's reference undoes what that member has paid in.
+        if self.member.is_some() && !credit.payout.is_empty() {
+            return None;
+        }
         let is_members = self.member.is_some() && self.member == credit.member;
+        let is_alike = is_members || share(|it| &it.text);
         self.may_concern(credit).then(|| match () {
             () if share(|it| &it.uetr) || share(|it| &it.end_to_end_id) => Likeness::Id,
-            () if is_members || share(|it| &it.text) => Likeness::Purpose,
-            () if share(|it| &it.iban) => Likeness::Payer,
+            () if is_alike && self.end_to_end_id.is_empty() => Likeness::Purpose,
+            () if is_alike || share(|it| &it.iban) => Likeness::Payer,
             () => Likeness::Amount,
         })
     }

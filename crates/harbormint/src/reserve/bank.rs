@@ -240,8 +240,17 @@ impl Session<'_> {
         let read = || {
             anyhow::Ok(camt::read(BufReader::new(File::open(file)?), &account.iban, &self.unit)?)
         };
-        let history =
+        let mut history =
             read().with_context(|| format!("nothing of {} was imported", file.display()))?;
+        let mut are_known = Vec::new();
+        for part in history.entries.chunks(10 * CALL_TRANSFERS) {
+            let references = part.iter().map(|it| (it.is_credit, it.reference.clone())).collect();
+            match self.send(Order::Known(references)).await? {
+                Outcome::Known(answers) if answers.len() == part.len() => are_known.extend(answers),
+                _ => bail!(OTHER_ANSWER),
+            }
+        }
+        history.put_known_first(are_known);
         let (mut entries, mut all) = (history.entries.into_iter().peekable(), Tally::default());
         while entries.peek().is_some() {
             let (mut part, mut transfers) = (Vec::new(), 0);
@@ -316,6 +325,15 @@ impl Session<'_> {
                 it.id, it.amount, it.payee.name, it.payee.iban
             ))?;
         }
+        if books.waiting_count > 0 {
+            say(&format!("Waiting for an export: {}.", books.waiting_count))?;
+        }
+        if books.payouts_count > payouts.len() as u64 {
+            say(&format!(
+                "Open payouts: {}. The rest are shown once these are booked.",
+                books.payouts_count
+            ))?;
+        }
         payouts.iter().try_for_each(|it| {
             say(&format!(
                 "{} {} to {:?} {}: exported as {:?}, and not booked yet.",
@@ -339,6 +357,11 @@ impl Session<'_> {
         written.context("the file is not whole: repeat the command with the same name")?;
         for payout in &batch.payouts {
             eprintln!("{} pays {} to {:?}.", payout.id, payout.amount, payout.payee.name);
+        }
+        if batch.payouts.len() == pain::PAYOUTS_MAX {
+            eprintln!(
+                "This file is full. If more wait, as `unmatched` tells, export again under a new name."
+            );
         }
         match is_repeat {
             true => eprintln!(

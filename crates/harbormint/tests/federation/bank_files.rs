@@ -269,6 +269,33 @@ fn transfers_that_one_file_or_the_banks_ids_tell_apart_are_not_dropped() {
 }
 
 #[test]
+fn a_long_file_that_shows_two_equal_transfers_credits_both() {
+    with_office(|office| {
+        let paid = |reference| credit("20", reference, &office.reference);
+        notify(office, &paid("B"));
+        let between = String::from_iter(
+            (0..1000).map(|it| credit("0.01", &it.to_string(), &office.reference)),
+        );
+        office.statement(&(paid("A") + &between + &paid("B")));
+        assert_eq!(office.balance(), 5000);
+    });
+}
+
+/// Nobody may debit a member's own account once they have paid from it.
+#[test]
+fn a_reversed_credit_is_undone_although_its_member_has_paid_since() {
+    harbormint_known_bug::fails(1071, "is still with its member", || {
+        with_office(|office| {
+            let paid = &text(&office.reference);
+            notify(office, &(entry("50", "A", paid) + &entry("10", "B", paid)));
+            office.shell.wallet("ada", "deposit 10.00").unwrap();
+            notify(office, &reversal("-50", "C", paid));
+            assert!(office.balance() == 0, "the reversed credit is still with its member");
+        });
+    });
+}
+
+#[test]
 fn reconcile_goes_by_the_entries_that_a_balance_includes() {
     with_office(|office| {
         let paid = |day, amount| on(day, credit(amount, amount, &office.reference));

@@ -30,15 +30,16 @@ impl Book {
         let Arrival { entry, transfer, members, payouts, sighting, doubt } = arrival;
         let (mut booked, mut is_again) = (0, false);
         for Payout { id, .. } in payouts {
-            let may_be_detail = is_detail || entry.is_notification && !arrival.is_undoing();
-            let is_detail = may_be_detail && self.take_from_sum(id)? || is_detail;
+            // A notification may show the parts of a sum under other bank references.
+            let is_part = is_detail || entry.is_notification && !arrival.is_undoing();
+            let is_part = is_part && self.take_from_sum(id, &entry.date)?;
             match self.advance(id, Event::Debit)? {
-                State::Booked if is_detail => {}
+                State::Booked if is_part => {}
                 State::Booked | State::Cancelled => is_again = true,
                 State::Exported | State::Returned => {
                     booked += 1;
-                    if payouts.len() > 1 && !entry.is_notification {
-                        self.note_in_sum(id)?;
+                    if is_sum(arrival) {
+                        self.note_in_sum(id, &entry.date)?;
                     }
                 }
             }
@@ -72,7 +73,11 @@ impl Book {
     pub(super) fn book_late(&self, item: &str, arrival: &Arrival) -> Result<u64> {
         let mut booked = 0;
         for payout in &arrival.payouts {
-            booked += u64::from(self.advance(&payout.id, Event::Debit)?.is_open());
+            let is_open = self.advance(&payout.id, Event::Debit)?.is_open();
+            booked += u64::from(is_open);
+            if is_open && is_sum(arrival) {
+                self.note_in_sum(&payout.id, &arrival.entry.date)?;
+            }
         }
         if booked > 0 && total(&arrival.payouts) == arrival.transfer.amount.0.into() {
             self.decide(item, Some(Decision::Booked))?;
@@ -118,7 +123,7 @@ impl Book {
         }
         for payout in &payouts {
             self.advance(&payout.id, Event::Debit)?;
-            self.note_in_sum(&payout.id)?;
+            self.note_in_sum(&payout.id, &item.date)?;
         }
         if !payouts.is_empty() {
             self.close_reversal(id)?;
@@ -141,14 +146,19 @@ impl Book {
         }))
     }
 
-    /// A notification may yet show this payout's debit by itself, under another bank reference.
-    fn note_in_sum(&self, payout: &str) -> Result<()> {
-        self.tables.write("INSERT OR IGNORE INTO bank_summed VALUES (?)", [payout])
+    /// Another file may yet show this payout's debit by itself.
+    fn note_in_sum(&self, payout: &str, date: &str) -> Result<()> {
+        self.tables.write("REPLACE INTO bank_summed VALUES (?, ?)", [payout, date])
     }
 
-    /// Whether `payout` was booked only as part of a sum, until now.
-    fn take_from_sum(&self, payout: &str) -> Result<bool> {
-        let delete = "DELETE FROM bank_summed WHERE payout = ?";
-        Ok(self.tables.0.prepare_cached(delete)?.execute([payout])? > 0)
+    /// Whether `payout` was booked only as part of a sum of that day, until now.
+    fn take_from_sum(&self, payout: &str, date: &str) -> Result<bool> {
+        let delete = "DELETE FROM bank_summed WHERE payout = ? AND date = ?";
+        Ok(self.tables.0.prepare_cached(delete)?.execute([payout, date])? > 0)
     }
+}
+
+/// Whether this debit has more in it than one payout.
+fn is_sum(Arrival { payouts, transfer, .. }: &Arrival) -> bool {
+    payouts.len() > 1 || total(payouts) != transfer.amount.0.into()
 }

@@ -58,19 +58,22 @@ impl Book {
         if !self.has_room_for(entries.iter().map(sum).sum())? {
             return Ok(refused("the reserve cannot hold that much"));
         }
-        // A known transfer that this file shows too is not what a new one repeats. So those go first.
-        let mut queue = Vec::new();
-        for entry in &entries {
-            let id = self.secret_hash("entry", &(&account.iban, entry.is_credit, &entry.reference));
-            let query = "SELECT 1 FROM bank_entries WHERE id = ?";
-            queue.push((!self.tables.0.prepare_cached(query)?.exists([id])?, id, entry));
-        }
-        queue.sort_by_key(|(is_new, _, entry)| (*is_new, entry.turn()));
         let mut tally = Tally::default();
-        for (_, id, entry) in queue {
+        for entry in &entries {
+            let id = self.entry_id(account, entry.is_credit, &entry.reference);
             self.enter(account, id, entry, entry.is_unnamed.then_some(UNNAMED), &mut tally)?;
         }
         Ok(Outcome::Imported(tally))
+    }
+
+    pub(super) fn known(&self, account: &Party, references: &[(bool, String)]) -> Result<Outcome> {
+        let mut query = self.tables.0.prepare_cached("SELECT 1 FROM bank_entries WHERE id = ?")?;
+        let ids = references.iter().map(|(is_credit, it)| self.entry_id(account, *is_credit, it));
+        ids.map(|id| query.exists([id])).collect::<Result<_>>().map(Outcome::Known)
+    }
+
+    fn entry_id(&self, account: &Party, is_credit: bool, reference: &str) -> [u8; 32] {
+        self.secret_hash("entry", &(&account.iban, is_credit, reference))
     }
 
     /// Enters whatever of `entry` is not known under `id`, the hash of its bank reference.

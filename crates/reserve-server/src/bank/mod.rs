@@ -106,7 +106,10 @@ pub(crate) const SCHEMA: &str = "
         state TEXT NOT NULL CHECK (state IN ('exported', 'returned', 'booked', 'cancelled'))
     ) STRICT;
     CREATE INDEX IF NOT EXISTS bank_payouts_by_batch ON bank_payouts (batch);
-    CREATE TABLE IF NOT EXISTS bank_summed (payout TEXT PRIMARY KEY) STRICT, WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS bank_summed (
+        payout TEXT PRIMARY KEY,
+        date TEXT NOT NULL
+    ) STRICT, WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS bank_inherited (
         id TEXT PRIMARY KEY,
         source BLOB,
@@ -149,6 +152,7 @@ impl Book {
             (Order::Enrol { member, payee }, _) => self.enrol(member, payee)?,
             (Order::Account, Some(account)) => Outcome::Account(account),
             (Order::Review, Some(account)) => Outcome::Books(self.books(&account)?),
+            (Order::Known(references), Some(account)) => self.known(&account, &references)?,
             (Order::Import(entries), Some(account)) => self.import(&account, entries)?,
             (Order::Close(closing), Some(account)) => {
                 self.cover_sent_back()?;
@@ -185,7 +189,8 @@ impl Book {
     fn books(&self, account: &Party) -> Result<Books> {
         let count = |query| self.sum(query, ()).map(|it| u64::try_from(it).unwrap_or(u64::MAX));
         let open = "FROM bank_payouts WHERE state IN ('exported', 'returned')";
-        let under_way = format!("SELECT amount {open}");
+        let (under_way, payouts) =
+            (format!("SELECT amount {open}"), format!("SELECT count(*) {open}"));
         Ok(Books {
             supply: self.tables.supply()?,
             under_way: Amount(count(under_way.as_str())?),
@@ -194,6 +199,8 @@ impl Book {
             unmatched: self.undecided()?,
             payouts: self
                 .json_rows(&format!("SELECT payout {open} ORDER BY rowid LIMIT 1000"), ())?,
+            payouts_count: count(payouts.as_str())?,
+            waiting_count: self.waiting_count()?,
             without_payee: self.without_payee(1000)?,
             waiting_debits: self.waiting_debits()?,
             is_successor: self.is_successor(),

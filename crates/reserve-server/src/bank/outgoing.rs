@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use harbormint_bank::{
-    Batch, Party, Payout,
+    Batch, Party, Payout, currency,
     orders::{Decision, Item, Outcome},
     pain,
 };
@@ -50,7 +50,7 @@ impl Book {
         }
         self.cover_sent_back()?;
         let mut payouts = Vec::new();
-        for (source_name, payee) in self.payees()? {
+        for (source_name, payee) in self.in_turn(self.payees()?)? {
             let source = self.holding_account(&source_name);
             let balance = self.tables.balance(source)?.0;
             let amount = Amount(balance - balance % step.0.max(1));
@@ -74,6 +74,31 @@ impl Book {
         let batch = Batch { created, payer, payouts };
         self.tables.write("INSERT INTO bank_batches VALUES (?, ?)", (name, json(&batch)))?;
         Ok(Outcome::Exported(Some(batch)))
+    }
+
+    /// If one file cannot take all `payees`, those come first whose last payout is longest ago.
+    fn in_turn(&self, mut payees: Vec<(String, Party)>) -> Result<Vec<(String, Party)>> {
+        if payees.len() > pain::PAYOUTS_MAX {
+            // The ids of one source share their beginning.
+            let query = "SELECT max(rowid) FROM bank_payouts WHERE id BETWEEN 'HM' || ?1 AND 'HM' || ?1 || '~'";
+            let last = |it: &(String, _)| {
+                self.tables.read(query, [&it.0], |row| row.get::<_, Option<u64>>(0))
+            };
+            let turns = payees.iter().map(last).collect::<Result<Vec<_>>>()?;
+            let mut ranked = Vec::from_iter(turns.into_iter().zip(payees));
+            ranked.sort_by_key(|it| it.0);
+            payees = ranked.into_iter().map(|it| it.1).collect();
+        }
+        Ok(payees)
+    }
+
+    /// How many payouts the next exports would make.
+    pub(super) fn waiting_count(&self) -> Result<u64> {
+        let step = self.unit().as_ref().and_then(currency::step).unwrap_or(Amount(1));
+        let waits = |it: &(String, _)| {
+            Ok(u64::from(self.tables.balance(self.holding_account(&it.0))? >= step))
+        };
+        self.payees()?.iter().map(waits).sum()
     }
 
     /// Returns what waits at `source` to its member, or to the list.

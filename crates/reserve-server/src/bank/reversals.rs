@@ -34,6 +34,8 @@ pub(super) struct Candidate {
     pub likeness: Likeness,
     pub sighting: Sighting,
     item: String,
+    /// Whether it is listed for another reversal, which may be its own.
+    is_taken: bool,
     /// Who has got it, and by which cause in the journal. `None` while it is listed or sent back.
     holder: Option<(Account, &'static str)>,
 }
@@ -65,6 +67,9 @@ impl Book {
         is_certain: bool,
     ) -> Result<Option<String>> {
         let mut credits = self.credits_like(&arrival.sighting)?;
+        if credits.iter().any(|it| !it.is_taken && it.likeness > Likeness::Amount) {
+            credits.retain(|it| !it.is_taken);
+        }
         let best = credits.iter().map(|it| it.likeness).max();
         credits.retain(|it| Some(it.likeness) == best);
         // One that is listed beside one that was made may only repeat that.
@@ -79,11 +84,13 @@ impl Book {
         let is_alike = best >= Some(Likeness::Purpose);
         let is_certain = is_certain && is_alike && is_one_owner;
         for credit in &credits {
+            let is_certain = is_certain && !credit.is_taken;
             let template = self.item_for(&credit.item, arrival, true, REVERSED.into())?;
             if self.undo(credit, template, is_certain)? {
-                // Otherwise its true credit may be yet to come.
-                if is_alike {
-                    self.close_reversal(item)?;
+                match is_alike && (is_certain || credit.holder.is_some()) {
+                    true => self.close_reversal(item)?,
+                    // Its true credit may be yet to come.
+                    false => self.open_reversal(item, &arrival.sighting, false)?,
                 }
                 return Ok(Some(outcome(owner(credit), is_certain)));
             }
@@ -180,7 +187,9 @@ impl Book {
                 Some(None | Some(Decision::SendBack)) => None,
                 Some(Some(Decision::Dismiss | Decision::Booked)) => continue,
             };
-            found.push(Candidate { likeness, sighting, item, holder });
+            let is_taken = holder.is_none()
+                && self.item(&item)?.is_some_and(|it| it.reason.contains(REVERSED));
+            found.push(Candidate { likeness, sighting, item, is_taken, holder });
         }
         Ok(found)
     }

@@ -28,6 +28,8 @@ struct Bank {
     /// A member, and what one transfer has brought them.
     claims: Vec<(usize, i64)>,
     fees: i64,
+    /// The claims for payouts that came back and were debited anew. Only both debits can show that.
+    void: Vec<usize>,
 }
 
 fn euros(cents: i64) -> String {
@@ -171,7 +173,8 @@ impl Bank {
                 self.book(day, cents, [back.clone(), back], vec![claim]);
                 if self.rng.random_bool(0.3) {
                     let day = self.later(day);
-                    self.book(day, -cents, [(); 2].map(|()| details(debit)), vec![claim]);
+                    self.book(day, -cents, [(); 2].map(|()| details(debit)), vec![]);
+                    self.void.push(claim);
                 }
             }
         }
@@ -248,6 +251,7 @@ fn play(seed: u64) {
         entries: vec![],
         claims: vec![],
         fees: 0,
+        void: vec![],
     };
     // The keeper's own money keeps every balance above zero.
     let (own, mut opening) = (1_000_000, 0);
@@ -298,13 +302,15 @@ fn play(seed: u64) {
     let Books { supply, under_way, at_bank, unmatched, .. } = book.books(&ours()).unwrap();
     assert_eq!(under_way, Amount::ZERO, "seed {seed}");
     assert_eq!(at_bank, Some((own + opening + bank.change_until(DAYS)).into()), "seed {seed}");
-    let (held, dues) = (held(&book), bank.dues(&shown));
+    let (held, mut dues) = (held(&book), bank.dues(&shown));
+    bank.void.iter().for_each(|&it| dues[bank.claims[it].0] -= bank.claims[it].1);
     let listed = |iban, are_credits| -> i64 {
         let items =
             unmatched.iter().filter(|it| it.is_credit == are_credits && it.transfer.iban == iban);
         items.map(|it| it.transfer.amount.0.cast_signed()).sum()
     };
     for ((held, due), iban) in held.into_iter().zip(dues).zip(IBANS) {
+        assert!(held <= due, "seed {seed}: {held} of {due} for {iban}");
         // What is listed beyond a member's due is matched by reversals on the same list.
         let surplus = held + listed(iban, true) - due;
         assert!(

@@ -23,7 +23,12 @@ fn new_book() -> Book {
 
 fn import(book: &mut Book, file: &str) {
     let euros = Unit { code: "EUR".into(), decimals: 2 };
-    let camt::History { entries, closing } = camt::read(file.as_bytes(), OURS, &euros).unwrap();
+    let mut history = camt::read(file.as_bytes(), OURS, &euros).unwrap();
+    let references =
+        Vec::from_iter(history.entries.iter().map(|it| (it.is_credit, it.reference.clone())));
+    let Ok(Outcome::Known(are_known)) = book.known(&ours(), &references) else { panic!() };
+    history.put_known_first(are_known);
+    let camt::History { entries, closing } = history;
     assert!(matches!(book.import(&ours(), entries).unwrap(), Outcome::Imported(_)));
     closing.inspect(|it| drop(book.note_closing(&ours(), it).unwrap()));
 }
@@ -127,4 +132,28 @@ fn files_that_version_9_has_imported_bring_nothing_new() {
     import(&mut book, &file);
     let Books { supply, under_way, unmatched_count, .. } = book.books(&ours()).unwrap();
     assert_eq!((supply, under_way, unmatched_count), (Amount(3000), Amount::ZERO, 1));
+}
+
+#[test]
+fn a_full_export_tells_how_many_wait_and_does_not_leave_out_the_same_ones_each_time() {
+    let mut book = new_book();
+    let addresses = Vec::from_iter((0..1100).map(|number| {
+        let payee = Party::new(PAYER, &number.to_string()).unwrap();
+        match book.enrol(MEMBER, Some(payee)).unwrap() {
+            Outcome::Enrolled { cash_out: Some(address), .. } => address,
+            other => panic!("{other:?}"),
+        }
+    }));
+    let [first, second] = ["a", "b"].map(|name| {
+        for (number, address) in addresses.iter().enumerate() {
+            book.post(Direction::Credit, *address, Amount(1), (name, &number.to_string())).unwrap();
+        }
+        book.export(name, String::new(), Amount(1), ours()).unwrap();
+        assert_eq!(book.books(&ours()).unwrap().waiting_count, 101);
+        Vec::from_iter(
+            addresses.iter().filter(|it| book.tables.balance(**it).unwrap() > Amount::ZERO),
+        )
+    });
+    assert!(first.iter().all(|it| !second.contains(it)));
+    assert_eq!(book.books(&ours()).unwrap().payouts_count, 1998);
 }
