@@ -157,3 +157,19 @@ fn a_full_export_tells_how_many_wait_and_does_not_leave_out_the_same_ones_each_t
     assert!(first.iter().all(|it| !second.contains(it)));
     assert_eq!(book.books(&ours()).unwrap().payouts_count, 1998);
 }
+
+#[test]
+fn one_member_cannot_fill_an_export_with_single_cents() {
+    harbormint_known_bug::fails(1072, "transfers of one cent", || {
+        let mut book = new_book();
+        for name in (0..100).map(|it| it.to_string()) {
+            let enrolled = book.enrol(MEMBER, Some(Party::new(PAYER, &name).unwrap())).unwrap();
+            if let Outcome::Enrolled { cash_out: Some(address), .. } = enrolled {
+                book.post(Direction::Credit, address, Amount(1), ("test", &name)).unwrap();
+            }
+        }
+        book.export("monday", String::new(), Amount(1), ours()).unwrap();
+        let count = book.payouts_of("monday").unwrap().len();
+        assert!(count < 100, "the bank is given {count} transfers of one cent");
+    });
+}
