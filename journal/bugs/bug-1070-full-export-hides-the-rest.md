@@ -6,6 +6,6 @@
 
 **The cause.** Both limits were silent. The order of payees was fixed, so the same ones could be left out each day.
 
-**The fix.** Both commands say so. If one file cannot take all, those come first whose last payout is longest ago.
+**The fix.** Each command says what it has left out. If one file cannot take all, those come first whose last payout is longest ago.
 
 **The test.** reserve-server: `a_full_export_tells_how_many_wait_and_does_not_leave_out_the_same_ones_each_time`.

@@ -325,9 +325,6 @@ impl Session<'_> {
                 it.id, it.amount, it.payee.name, it.payee.iban
             ))?;
         }
-        if books.waiting_count > 0 {
-            say(&format!("Waiting for an export: {}.", books.waiting_count))?;
-        }
         if books.payouts_count > payouts.len() as u64 {
             say(&format!(
                 "Open payouts: {}. The rest are shown once these are booked.",
@@ -351,6 +348,8 @@ impl Session<'_> {
             Outcome::ExportedBefore(batch) => (batch, true),
             _ => bail!(OTHER_ANSWER),
         };
+        let is_full = batch.payouts.len() == pain::PAYOUTS_MAX;
+        let waiting = if is_full { self.books().await?.waiting_count } else { 0 };
         let (file, mut output) =
             (pain::write(&batch, &self.unit, self.currency_decimals), io::stdout());
         let written = output.write_all(file.as_bytes()).and_then(|()| output.flush());
@@ -358,10 +357,8 @@ impl Session<'_> {
         for payout in &batch.payouts {
             eprintln!("{} pays {} to {:?}.", payout.id, payout.amount, payout.payee.name);
         }
-        if batch.payouts.len() == pain::PAYOUTS_MAX {
-            eprintln!(
-                "This file is full. If more wait, as `unmatched` tells, export again under a new name."
-            );
+        if waiting > 0 {
+            eprintln!("This file is full, and {waiting} more wait: export again under a new name.");
         }
         match is_repeat {
             true => eprintln!(

@@ -207,6 +207,12 @@ fn a_batch_that_does_not_fit_is_listed_with_its_payers_and_the_cause() {
         office.keeper(&format!("assign {} {}", listed(office, " 59.76 "), office.address));
         notify(office, &entry("300", "A", &batch(3, &["1", "99", "200"].map(part).concat())));
         assert_eq!(office.balance(), 1200 + 5976 + 30_000);
+
+        // The details of a sum that the bank has reversed come late.
+        notify(office, &reversal("-301", "F", ""));
+        office.keeper(&format!("dismiss {}", listed(office, "may reverse")));
+        notify(office, &entry("301", "B", &batch(3, &["2", "98", "201"].map(part).concat())));
+        assert_eq!(office.balance(), 1200 + 5976 + 30_000);
     });
 }
 

@@ -9,13 +9,13 @@ use harbormint_bank::{
 use harbormint_protocol::{Account, Amount};
 use rusqlite::Result;
 
-use super::{long_code, refused};
+use super::{long_code, refused, reversals::REVERSED};
 use crate::book::Book;
 
 const UNNAMED: &str = "the bank gave it no reference of its own, so it may repeat another entry";
 const REUSED: &str = "an entry with another date or amount has the same bank reference";
 const HIDDEN: &str = "an entry with the same bank reference did not show this transfer";
-const PART: &str = "it is part of a sum that was settled, so it may have been credited with that";
+const PART: &str = "it is part of a sum that was settled or reversed, so it may not be owed";
 const LOOK_ALIKE: &str = "another file had a transfer like it, under another bank reference";
 
 /// A transfer, with what the books know of it.
@@ -195,6 +195,10 @@ impl Book {
 
     /// Makes way for the transfers of the sum `item`, unless the keeper has disposed of its money.
     fn retire_sum(&mut self, item: &str, is_credit: bool) -> Result<bool> {
+        // The reversal of a sum cannot be set against its transfers.
+        if self.item(item)?.is_some_and(|it| it.reason.contains(REVERSED)) {
+            return Ok(false);
+        }
         match (self.decision(item)?, is_credit) {
             (Some(None), true) => drop(self.settle(item, Decision::Dismiss)?),
             (_, true) | (Some(Some(Decision::Assign(_))), false) => return Ok(false),
