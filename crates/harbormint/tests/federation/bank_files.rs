@@ -220,7 +220,9 @@ fn a_batch_that_does_not_fit_is_listed_with_its_payers_and_the_cause() {
 fn a_payout_is_booked_wherever_and_whenever_a_debit_names_it() {
     with_office(|office| {
         let [a, b, c, d] = export(office, "a", ["1.00", "2.00", "3.00", "3.00"]);
-        let [e, _] = export(office, "b", ["5.00", "6.00"]);
+        export(office, "b", ["5.00", "6.00"]);
+        let file = fs::read_to_string(office.shell.path("b.xml")).unwrap();
+        let e = &file.split_once("<MsgId>").unwrap().1[..35];
         let [f, g] = export(office, "c", ["7.00", "8.00"]);
         let named = |id| format!("<TxDtls><Refs><EndToEndId>{id}</EndToEndId></Refs></TxDtls>");
         office.statement(&entry("-3", "A", ""));
