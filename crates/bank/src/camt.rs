@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, io::BufRead, mem::take};
 use harbormint_protocol::{Unit, hash};
 
 use crate::{
-    Entry,
+    BadFile, Entry,
     balance::{Balances, Closing},
     booking::Booking,
     currency::Scale,
@@ -36,11 +36,6 @@ impl History {
         self.entries = entries.into_iter().map(|(entry, _)| entry).collect();
     }
 }
-
-/// Why nothing of a file can be used.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct BadFile(pub(crate) String);
 
 /// Reads what `input` says about the account `iban`, whose currency must be `unit`.
 pub fn read(input: impl BufRead, iban: &str, unit: &Unit) -> Result<History, BadFile> {

@@ -125,6 +125,11 @@ pub struct Payout {
     pub amount: Amount,
 }
 
+/// Why nothing of a file can be used.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct BadFile(String);
+
 /// Why a [`Party`] cannot be paid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]

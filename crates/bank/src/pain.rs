@@ -6,7 +6,7 @@ use harbormint_protocol::Unit;
 use quick_xml::escape::escape;
 
 use crate::{
-    Batch, Party, Payout, Transfer, camt::BadFile, currency::Scale, cut, letters_and_digits,
+    BadFile, Batch, Party, Payout, Transfer, currency::Scale, cut, letters_and_digits,
     reference::ALPHABET, sepa, xml,
 };
 
