@@ -86,7 +86,7 @@ impl Book {
         tally: &mut Tally,
     ) -> Result<()> {
         let arrivals = entry.transfers.iter().map(|it| self.arrival(entry, it, doubt));
-        let arrivals = arrivals.collect::<Result<Vec<_>>>()?;
+        let mut arrivals = arrivals.collect::<Result<Vec<_>>>()?;
         let signed = |is_credit| entry.amount.0.cast_signed() * if is_credit { 1 } else { -1 };
         let query = "SELECT date, amount, lump_sum FROM bank_entries WHERE id = ?";
         let known: Option<(String, i64, Option<String>)> =
@@ -111,6 +111,10 @@ impl Book {
         if let Some(item) = &lump_sum
             && self.retire_sum(item, is_credit)?
         {
+            // The reversal of a sum cannot be set against its transfers.
+            if self.item(item)?.is_some_and(|it| it.reason.contains(REVERSED)) {
+                arrivals.iter_mut().for_each(|it| it.doubt = Some(PART));
+            }
             return self.enter_new(id, entry, is_credit, arrivals, true, tally);
         }
         let mut transfers = Vec::new();
@@ -195,10 +199,6 @@ impl Book {
 
     /// Makes way for the transfers of the sum `item`, unless the keeper has disposed of its money.
     fn retire_sum(&mut self, item: &str, is_credit: bool) -> Result<bool> {
-        // The reversal of a sum cannot be set against its transfers.
-        if self.item(item)?.is_some_and(|it| it.reason.contains(REVERSED)) {
-            return Ok(false);
-        }
         match (self.decision(item)?, is_credit) {
             (Some(None), true) => drop(self.settle(item, Decision::Dismiss)?),
             (_, true) | (Some(Some(Decision::Assign(_))), false) => return Ok(false),
