@@ -67,7 +67,7 @@ describe("with a bank", () => {
     assert.equal(await stall.read("The account holder's name"), "Zoë <b>& Co");
 
     const file = await keeper("export", "monday");
-    assert.match(file, />12.50<.*\n.*Zoë &lt;b&gt;&amp; Co.*DE89370400440532013000/);
+    assert.match(file, />12.50<.*\n.*<Nm>Zoe b \+ Co.*DE89370400440532013000/);
     bank.debit("12.50", file);
     await reconcile("37.50");
   });
