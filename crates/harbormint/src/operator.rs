@@ -52,6 +52,20 @@ impl Files {
         Ok(file)
     }
 
+    /// The keys, and their mint as amended. `reserve_url` is for a reserve that is not where the mint says.
+    pub async fn open(&self, reserve_url: Option<&str>) -> Result<(Federation, GuardianKeys)> {
+        let path = self.keys_path()?;
+        let passphrase = self.passphrase_file.as_deref().map(Passphrase::read).transpose()?;
+        let (founded, keys) = secrets::read_keys(path, passphrase.as_ref())?;
+        let (id, chain) = (founded.id(), founded.amendments());
+        let federation = self.federation.as_deref().map_or(Ok(founded), files::read_json)?;
+        federation.follow(&chain.0);
+        let owner = keys.owner(&federation).filter(|_| federation.id() == id);
+        owner.context("the key file belongs to another federation")?;
+        follow_mint(&federation, reserve_url, PATIENCE).await;
+        Ok((federation, keys))
+    }
+
     fn keys_path(&self) -> Result<&Path> {
         self.keys.as_deref().context("name your guardian's key file with --keys")
     }
@@ -60,19 +74,16 @@ impl Files {
 impl Operator {
     /// `reserve_url` is for a reserve that is not where the mint says.
     pub async fn new(files: &Files, reserve_url: Option<&str>) -> Result<Self> {
-        let path = files.keys_path()?;
-        let passphrase = files.passphrase_file.as_deref().map(Passphrase::read).transpose()?;
-        let (founded, keys) = secrets::read_keys(path, passphrase.as_ref())?;
-        let (id, chain) = (founded.id(), founded.amendments());
-        let federation = files.federation.as_deref().map_or(Ok(founded), files::read_json)?;
-        federation.follow(&chain.0);
-        let owner = keys.owner(&federation).filter(|_| federation.id() == id);
-        owner.context("the key file belongs to another federation")?;
-        follow_mint(&federation, reserve_url, PATIENCE).await;
-        let seat = federation.find(&keys.identity.public());
-        let guardian = seat.context("the guardian of this key file has no seat in the mint now")?;
+        let (federation, keys) = files.open(reserve_url).await?;
+        let guardian = seat(&federation, &keys)?;
         Ok(Self { federation, guardian, keys })
     }
+}
+
+/// The number of the guardian whose keys these are.
+pub fn seat(federation: &Federation, keys: &GuardianKeys) -> Result<GuardianId> {
+    let seat = federation.find(&keys.identity.public());
+    seat.context("the guardian of this key file has no seat in the mint now")
 }
 
 /// [`follow_mint`], for a command that has no runtime.

@@ -220,6 +220,15 @@ impl Federation {
         Self { file: self.file.clone(), learnt: self.learnt.clone(), ..*self }
     }
 
+    /// A clone that has followed the verified `chain` in place of this one's amendments, and has entered no era.
+    pub fn with_amendments(&self, chain: &Chain) -> Self {
+        let other = Self { view: View::Newest, ..self.clone() };
+        *other.learnt.eras.write().unwrap_or_else(PoisonError::into_inner) = None;
+        other.rely_on(chain);
+        other.take_amended_roster(&other.after_chain(chain));
+        other
+    }
+
     /// A clone whose file has other addresses, or the same.
     fn copy_with(&self, file: Arc<File>) -> Self {
         // The lock keeps the keysets, the roster and the chain in step.

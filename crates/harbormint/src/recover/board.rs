@@ -8,11 +8,11 @@ use harbormint_reserve::{Board, HttpReserve, Minutes};
 
 use tokio::time::sleep;
 
-use crate::operator::{Operator, PATIENCE, say};
+use crate::operator::{PATIENCE, say, seat};
 
 pub struct Signatory {
+    /// It has the roster of the era that the board last showed. The amendments may be a seating ahead or behind.
     pub federation: Arc<Federation>,
-    pub guardian: GuardianId,
     pub reserve: HttpReserve,
     pub keys: GuardianKeys,
     /// Whether a step runs until it has taken effect.
@@ -26,13 +26,18 @@ pub const NO_RESERVE: &str = "nothing can be recovered without the reserve. If i
 impl Signatory {
     /// `reserve_url` is for a reserve that is not where the mint says.
     pub fn of(
-        Operator { federation, guardian, keys }: Operator,
+        (federation, keys): (Federation, GuardianKeys),
         reserve_url: Option<&str>,
         waits: bool,
     ) -> Self {
         let federation = Arc::new(federation);
         let reserve = HttpReserve::new(&federation, reserve_url).following(&federation);
-        Self { reserve, federation, guardian, keys, waits }
+        Self { reserve, federation, keys, waits }
+    }
+
+    /// This operator's number on the board.
+    pub fn guardian(&self) -> Result<GuardianId> {
+        seat(&self.federation, &self.keys)
     }
 
     /// Turns to the reserve that the guardians' eras name, and returns those.
@@ -46,7 +51,7 @@ impl Signatory {
     pub async fn minutes(&self) -> Result<Minutes> {
         let mut minutes = self.reserve.minutes().await.context(NO_RESERVE)?;
         ensure!(
-            minutes.eras.verify(&self.federation),
+            self.federation.enter(&minutes.eras),
             "the reserve shows an era that nobody signed"
         );
         minutes.approvals.retain(|approval| approval.verify(&self.federation));
@@ -55,7 +60,9 @@ impl Signatory {
 
     /// Replaces this operator's approval, says who agrees, and returns the board as it is then.
     pub async fn approve(&self, motion: Option<Motion>) -> Result<Minutes> {
-        let approval = self.minutes().await?.next_approval(&self.federation, &self.keys, motion);
+        let minutes = self.minutes().await?;
+        self.guardian()?;
+        let approval = minutes.next_approval(&self.federation, &self.keys, motion);
         let approval = approval.expect("the keys are a guardian's");
         self.reserve.approve(approval.clone()).await.context(NO_RESERVE)?;
         let minutes = self.minutes().await?;
@@ -106,7 +113,7 @@ impl Signatory {
 
     /// What this operator has on the board, which may be a withdrawal.
     fn motion_in<'a>(&self, minutes: &'a Minutes) -> Option<Option<&'a Motion>> {
-        minutes.approval_of(self.guardian).map(|it: &Approval| it.motion.as_ref())
+        minutes.approval_of(self.guardian().ok()?).map(|it: &Approval| it.motion.as_ref())
     }
 
     /// A sentence on who approves `motion`.

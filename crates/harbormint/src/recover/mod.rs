@@ -12,10 +12,7 @@ use clap::{Args, Subcommand};
 use harbormint_guardian::era::Choices;
 use harbormint_protocol::{GuardianId, ReserveInfo};
 
-use crate::{
-    operator::{Files, Operator},
-    setup::parse_reserve,
-};
+use crate::{operator::Files, setup::parse_reserve};
 use board::Signatory;
 
 /// Show what each guardian holds, and reopen a closed mint with the other operators.
@@ -81,7 +78,7 @@ impl Command {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let url = self.reserve_url.as_deref();
             let waits = self.wait.unwrap_or_else(|| io::stdout().is_terminal());
-            let operator = Signatory::of(Operator::new(&self.files, url).await?, url, waits);
+            let operator = Signatory::of(self.files.open(url).await?, url, waits);
             // A command that still waits would sign again what this one replaces or withdraws.
             let _alone = self.step.is_some().then(|| self.files.lock_keys()).transpose()?;
             // Until the new era amends it, only guardians know where a new reserve is.

@@ -1,13 +1,13 @@
 //! The steps of a signed restart, and the survey that each of them begins with.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use harbormint_audit::{hear_enough, inventories, inventory};
 use harbormint_guardian::era::{Choices, Inventory, Objection, Provenance, Survey};
 use harbormint_protocol::{
-    Digest, Eras, Federation, Guardian, GuardianId, Link, Motion, ReserveInfo, Restart, Succession,
-    decode, encode, limits::AMENDMENT_BYTES_MAX,
+    Chain, Digest, Eras, Federation, Guardian, GuardianId, Link, Motion, ReserveInfo, Restart,
+    Succession, decode, encode, limits::AMENDMENT_BYTES_MAX,
 };
 use harbormint_reserve::{Board, Minutes, TipKeeper};
 use harbormint_transport::{http::tls, read_body};
@@ -29,11 +29,11 @@ pub async fn show(operator: &Signatory) -> Result<()> {
     let minutes = operator.minutes().await?;
     let (survey, era) = (survey(operator, &minutes, |_| false).await?, number(&minutes.eras));
     if minutes.eras.is_sealed() {
-        let motion = survey.restart(operator.guardian, &Choices::default())?;
+        let motion = survey.restart(operator.guardian()?, &Choices::default())?;
         say(&format!("`harbormint recover restart {era}` approves {}.", describe(&motion)))
     } else {
         say("If only the reserve has gone back, `harbormint recover adopt` is the way on.")?;
-        survey.seal()?;
+        seal_after(&survey, operator).await?;
         say(&format!("If the mint stays closed, `harbormint recover seal {era}` begins a restart."))
     }
 }
@@ -43,7 +43,8 @@ pub async fn seal(operator: &Signatory, era: usize) -> Result<()> {
     let mut minutes = minutes_since(operator, era).await?;
     if !is_done(&minutes.eras) {
         // No further answer could speak against a seal.
-        let motion = survey(operator, &minutes, |it| it.seal().is_ok()).await?.seal()?;
+        let survey = survey(operator, &minutes, |it| it.seal().is_ok()).await?;
+        let motion = seal_after(&survey, operator).await?;
         minutes = operator.uphold(motion, async |it| is_done(&it.eras)).await?;
     }
     if !is_done(&minutes.eras) {
@@ -64,10 +65,10 @@ pub async fn replace_reserve(operator: &Signatory, new: ReserveInfo) -> Result<(
     }
     let unfit = "the new reserve must be running, with `--take-over` and this mint's `--mint`";
     operator.reserve.remind(eras).await.context(unfit)?;
-    let mut minutes = operator.reserve.minutes().await.context(unfit)?;
+    let mut minutes = operator.minutes().await.context(unfit)?;
     let is_done = |it: &Minutes| it.eras.reserve(federation) == identity;
     if !is_done(&minutes) {
-        survey(operator, &minutes, |it| it.seal().is_ok()).await?.seal()?;
+        seal_after(&survey(operator, &minutes, |it| it.seal().is_ok()).await?, operator).await?;
         let motion = Motion::ReplaceReserve(Succession { era, previous, identity, url });
         say(&format!(
             "You approve {}. All that the lost reserve held must be paid in anew.",
@@ -88,20 +89,37 @@ pub async fn replace_reserve(operator: &Signatory, new: ReserveInfo) -> Result<(
     }
 }
 
+/// The motion to seal. A seal cannot be undone, so this first tries all that the restart needs of the
+/// guardians and of the reserve.
+async fn seal_after(survey: &Survey, operator: &Signatory) -> Result<Motion> {
+    let motion = survey.seal()?;
+    reserve_amendments(operator).await?;
+    Ok(motion)
+}
+
+/// The links that the reserve has. They may be others than the guardians', and so have other rosters.
+async fn reserve_amendments(operator: &Signatory) -> Result<Arc<Chain>> {
+    let theirs = operator.federation.with_amendments(&Chain::default());
+    for number in 1.. {
+        let Some(link) = operator.reserve.link(number).await.context(NO_RESERVE)? else { break };
+        theirs.follow(&[link]);
+        let is_taken = theirs.amendments().link(number).is_some();
+        ensure!(is_taken, "the reserve shows an amendment that nobody signed");
+    }
+    Ok(theirs.amendments())
+}
+
 /// The head of the reserve's amendments, as far as this operator's ledger has them or can take them in.
 async fn amendments_head(operator: &Signatory) -> Result<Digest> {
-    let Signatory { federation, guardian, reserve, .. } = operator;
-    let sites = federation.sites(*guardian);
+    let (federation, guardian) = (&operator.federation, operator.guardian()?);
+    let sites = federation.sites(guardian);
     let http = tls::client_for(sites.iter().map(|it| it.url.as_str())).timeout(TIMEOUT).build()?;
     let mut head = Digest(federation.id().0);
-    for number in 1.. {
-        let Some(link) = reserve.link(number).await.context(NO_RESERVE)? else { break };
-        let is_next = link.amendment.previous == head && link.verify(federation);
-        ensure!(is_next, "the reserve shows an amendment that nobody signed");
+    for (number, link) in (1..).zip(&reserve_amendments(operator).await?.0) {
         let get = |site: Guardian| {
             http.get(format!("{}/amendments/{number}", site.url.trim_end_matches('/'))).send()
         };
-        let mut page = federation.reach(*guardian, get).await?;
+        let mut page = federation.reach(guardian, get).await?;
         let own = read_body(&mut page, AMENDMENT_BYTES_MAX)
             .await?
             .and_then(|it| decode::<Link>(&it).ok());
@@ -145,17 +163,18 @@ async fn close(federation: &Federation, eras: &Eras) -> Result<()> {
 }
 
 pub async fn restart(operator: &Signatory, era: usize, choices: &Choices) -> Result<()> {
+    let mut minutes = minutes_since(operator, era).await?;
     for guardian in &choices.without {
         ensure!(
             operator.federation.guardian(*guardian).is_some(),
             "there is no guardian {guardian}"
         );
     }
-    let mut minutes = minutes_since(operator, era).await?;
     if number(&minutes.eras) == era {
-        let is_enough = |it: &Survey| it.restart(operator.guardian, choices).is_ok();
+        let me = operator.guardian()?;
+        let is_enough = |it: &Survey| it.restart(me, choices).is_ok();
         let survey = survey(operator, &minutes, is_enough).await?;
-        let mut motion = survey.restart(operator.guardian, choices)?;
+        let mut motion = survey.restart(me, choices)?;
         if let Motion::Restart(restart) = &mut motion {
             restart.amendments = Some(amendments_head(operator).await?);
         }
