@@ -11,10 +11,10 @@ import {
   SURVEY_TIMEOUT_MS,
 } from "../limits.ts";
 import {
-  agreedHead,
   amendmentId,
   extend,
   HeadReports,
+  type HeadAnswers,
   Link,
   verifyLink,
 } from "../protocol/amendments.ts";
@@ -157,7 +157,7 @@ export class Gateways {
   }
 
   /** The guardians' fresh word on their last amendment, if the gateway lacks the wallet's last. */
-  async rivalHead(): Promise<Hex | undefined> {
+  async rivalHeads(): Promise<HeadAnswers | undefined> {
     const { mint, urls } = this;
     const patienceMs = Math.min(this.connection.patienceMs, SURVEY_TIMEOUT_MS);
     const [connection, last] = [{ ...this.connection, patienceMs }, mint.chain.at(-1)];
@@ -171,7 +171,7 @@ export class Gateways {
     const nonce = random32();
     return ask(connection, urls, {
       path: `/head/${nonce}`,
-      verify: (bytes) => agreedHead(mint, nonce, decode(HeadReports, bytes)),
+      verify: (bytes) => ({ nonce, reports: decode(HeadReports, bytes) }),
     });
   }
 
