@@ -137,6 +137,17 @@ export class MemoryMint {
     return leaver;
   }
 
+  /** Seats one more guardian, whose key sorts first. All others get new numbers. */
+  add(): void {
+    let secret = this.secrets[0]!;
+    do secret = hash("added", hexToBytes(secret));
+    while (publicKey(secret) > this.federation.guardians[0]!.identity);
+    const site = { peerAddress: "new:1", clientAddress: "new:2", url: "https://added" };
+    const newcomers = [{ name: "Added", identity: publicKey(secret), ...site }];
+    this.#amend({ kind: "seatGuardian", value: { seats: [], newcomers } });
+    this.secrets = [secret, ...this.secrets];
+  }
+
   /** As a signed restart does that goes back to before the first amendment. */
   loseAmendments(): void {
     this.#lostKeysets += this.federation.keysets.count - 1;

@@ -50,6 +50,41 @@ test("a deposit that a former roster has attested is attested anew", async (t) =
   assert.deepEqual([rejected > 0, await phone.spendable()], [true, 800n]);
 });
 
+test("a wallet drops an addition that a restart has lost, and pays again", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(500n);
+  world.mint.add();
+  await world.run(phone.wallet.checkOvertaken());
+  assert.equal(phone.wallet.mint.n, 5);
+
+  world.mint.loseAmendments();
+  await world.run(phone.wallet.checkOvertaken());
+  assert.equal(phone.wallet.mint.n, 4);
+  assert.equal((await world.run(phone.wallet.redeem(70n))).status, "done");
+});
+
+for (const [leavers, signers, isBelieved] of [
+  [[0], [1, 2, 3], true],
+  [[0], [0, 1, 2], false],
+  [[0, 1], [0, 2, 3], true],
+  [[0, 1], [0, 1, 2], false],
+  [[0, 1, 2], [0, 1, 2, 3], false],
+] as const) {
+  test(`after ${leavers.join()} have left, ${signers.join()} ${isBelieved ? "can" : "cannot"} lead a wallet back`, async (t) => {
+    const world = new Simulation(t);
+    const phone = await world.member();
+    for (const seat of leavers) world.mint.replace(seat);
+    await world.run(phone.wallet.checkOvertaken());
+    world.mint.loseAmendments();
+    phone.network = async (call) => {
+      const [, nonce] = call.url.split("/head/");
+      return nonce ? world.mint.headReports(nonce, [...signers]) : SOUND(call);
+    };
+    await world.run(phone.wallet.checkOvertaken());
+    assert.equal(phone.wallet.mint.chain.length, isBelieved ? 0 : 2 * leavers.length);
+  });
+}
+
 test("a leaver signs no later amendment, and no key comes back", () => {
   const mint = new MemoryMint();
   const [{ federation }, founders] = [mint, mint.secrets];

@@ -3,14 +3,14 @@
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
 use borsh::BorshDeserialize;
-use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use harbormint_protocol::{
-    Chain, Federation, Guardian, HeadReport, Invite, Link, Nonce, decode,
+    Chain, Eras, Federation, Guardian, HeadReport, Invite, Link, Nonce, decode,
     limits::AMENDMENT_BYTES_MAX,
 };
 use harbormint_transport::{http::proxy::Proxy, read_body};
 use reqwest::{Client, StatusCode};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{Config, gateway::Failure};
 
@@ -37,7 +37,7 @@ pub async fn follow_gateway(
 ) -> Result<(), Failure> {
     let http = &proxy.client_for(url).build()?;
     let reports =
-        |nonce| async move { get(http, url, format!("head/{nonce}")).await.ok().flatten() };
+        |_, nonce| async move { get(http, url, format!("head/{nonce}")).await.ok().flatten() };
     follow_and_drop(http, federation, url, reports).await
 }
 
@@ -47,11 +47,13 @@ pub async fn follow_guardian(
     url: &str,
     proxy: &Proxy,
 ) -> Result<(), Failure> {
-    let reports = |nonce| head_reports(federation, nonce, proxy).map(Some);
+    let reports = |theirs, nonce| async move { Some(head_reports(&theirs, nonce, proxy).await) };
     follow_and_drop(&proxy.client_for(url).build()?, federation, url, reports).await
 }
 
-/// What the guardians say of their last amendment, as soon as t agree.
+/// What the guardians say of their last amendment.
+///
+/// A client of a lost roster needs the word of certain guardians, so once t agree the rest get a moment more.
 pub async fn head_reports(federation: &Federation, nonce: Nonce, proxy: &Proxy) -> Vec<HeadReport> {
     let ask_at = |id, site: Guardian| async move {
         let http = proxy.client_for(&site.url).timeout(HEAD_TIMEOUT).build().map_err(drop)?;
@@ -60,16 +62,35 @@ pub async fn head_reports(federation: &Federation, nonce: Nonce, proxy: &Proxy) 
     };
     let ask = |id| federation.reach(id, move |site| ask_at(id, site));
     let mut calls = FuturesUnordered::from_iter(federation.guardian_ids().map(ask));
-    let mut reports = Vec::new();
+    let (mut reports, chain) = (Vec::new(), federation.amendments());
     while let Some(report) = calls.next().await {
         reports.extend(report);
         if reports.len() >= federation.t()
-            && HeadReport::agreed(&reports, federation, nonce).is_some()
+            && HeadReport::agreed(&reports, &chain, federation, nonce).is_some()
         {
             break;
         }
     }
+    let deadline = Instant::now() + HEAD_TIMEOUT / 4;
+    while let Ok(Some(report)) = timeout_at(deadline, calls.next()).await {
+        reports.extend(report);
+    }
     reports
+}
+
+/// The longest valid eras that any of the guardians shows within `patience`.
+pub async fn eras(federation: &Federation, proxy: &Proxy, patience: Duration) -> Eras {
+    let ask_at = |site: Guardian| async move {
+        let http = proxy.client_for(&site.url).timeout(patience).build().ok()?;
+        eras_at(&http, federation, &site.url).await
+    };
+    let shown = join_all(federation.all_sites().into_iter().map(ask_at)).await;
+    let longer = |known, it: Eras| if it.extends(&known, federation) { it } else { known };
+    shown.into_iter().flatten().fold(Eras::default(), longer)
+}
+
+async fn eras_at(http: &Client, federation: &Federation, url: &str) -> Option<Eras> {
+    get::<Eras>(http, url, "eras".into()).await.ok()?.filter(|it| it.verify(federation))
 }
 
 async fn follow_with(http: &Client, federation: &Federation, url: &str) -> Result<(), Failure> {
@@ -85,36 +106,71 @@ async fn follow_with(http: &Client, federation: &Federation, url: &str) -> Resul
     }
 }
 
-/// If the server at `url` lacks our last link, takes its whole chain in place of ours, provided that
-/// `reports` prove it. A server that only lags or withholds can prove nothing of the kind.
+/// If the server at `url` lacks our last link, takes its chain in place of ours, as far as `reports`
+/// prove it. A server that only lags or withholds can prove nothing of the kind.
+///
+/// `reports` is given the mint as that server has it, whose roster may be another than ours.
 async fn follow_and_drop<F: Future<Output = Option<Vec<HeadReport>>>>(
     http: &Client,
     federation: &Federation,
     url: &str,
-    reports: impl FnOnce(Nonce) -> F,
+    reports: impl FnOnce(Federation, Nonce) -> F,
 ) -> Result<(), Failure> {
     let (mint, ours) = (federation.id(), federation.amendments());
     let followed = follow_with(http, federation, url).await;
     let is_unchanged = || federation.amendments().head(mint) == ours.head(mint);
     let proven = async {
-        let last = ours.0.last().filter(|_| is_unchanged())?;
-        let shown = get::<Link>(http, url, format!("amendments/{}", ours.0.len())).await.ok()?;
-        shown.is_none_or(|it| it.amendment != last.amendment).then_some(())?;
-
-        let nonce = Nonce(rand::random());
-        let head = HeadReport::agreed(&reports(nonce).await?, federation, nonce)?;
-        let theirs = federation.clone();
-        theirs.rely_on(&Chain::default());
+        is_unchanged().then_some(())?;
+        let shared = count_shared(http, &ours, url).await.filter(|it| *it < ours.0.len())?;
+        let theirs = federation.with_amendments(&Chain(ours.0[..shared].to_vec()));
         follow_with(http, &theirs, url).await.ok()?;
+
         // The server could add lost links after the head, or leave out true ones before it.
-        let all = theirs.amendments();
-        let kept = all.0.iter().take_while(|link| link.amendment.previous != head);
-        let chain = Chain(kept.cloned().collect());
-        (chain.head(mint) == head && is_unchanged()).then_some(chain)
+        let nonce = Nonce(rand::random());
+        let reports = reports(theirs.share(), nonce).await?;
+        let chain = HeadReport::agreed(&reports, &theirs.amendments(), federation, nonce)?;
+        let may_drop = spares_receipt(http, federation, &chain, url).await;
+        (may_drop && is_unchanged()).then_some(chain)
     };
     let Some(chain) = proven.await else { return followed };
     federation.rely_on(&chain);
     Ok(())
+}
+
+/// How many of our links the server at `url` has too.
+async fn count_shared(http: &Client, ours: &Chain, url: &str) -> Option<usize> {
+    for (index, link) in ours.0.iter().enumerate().rev() {
+        let shown = get::<Link>(http, url, format!("amendments/{}", index + 1)).await.ok()?;
+        if shown.is_some_and(|it| it.amendment == link.amendment) {
+            return Some(index + 1);
+        }
+    }
+    Some(0)
+}
+
+/// Whether the [held receipt](Federation::hold_receipt) can be checked with `chain` too, or is written off.
+///
+/// Otherwise the guardians have gone back to before a seating. The receipt is then held with the links
+/// that they need to check it, and halts them.
+async fn spares_receipt(http: &Client, federation: &Federation, chain: &Chain, url: &str) -> bool {
+    let Some(held) = federation.held_receipt().filter(|it| it.was_signed(federation)) else {
+        return true;
+    };
+    let is_spared = held.was_signed(&federation.with_amendments(chain))
+        || eras_at(http, federation, url)
+            .await
+            .is_some_and(|it| held.position() <= it.written_off());
+    if !is_spared {
+        tracing::error!(
+            position = %held.position(),
+            "the guardians have lost a change of their roster, and with it a receipt that no signed \
+             restart has written off. See \"Lost history\" in docs/recovering.md"
+        );
+        let ours = federation.amendments();
+        let lost = ours.0.iter().filter(|it| !chain.passes(federation.id(), it.amendment.id()));
+        held.with_seatings(lost).into_iter().for_each(|it| federation.hold_receipt(it));
+    }
+    is_spared
 }
 
 /// `None` if the server has no such page.

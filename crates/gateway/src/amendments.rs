@@ -1,30 +1,22 @@
 //! Keeps up with the mint's amendments, which the gateway needs itself and passes on to wallets.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use harbormint_client::{
     Error,
     amendments::{follow_guardian, follow_guardians, follow_mint},
 };
-use harbormint_protocol::{Chain, Digest, Federation, decode, encode};
+use harbormint_protocol::Federation;
 use harbormint_transport::http::proxy::Proxy;
 use tokio::{
     sync::{Notify, watch},
-    task::{JoinError, spawn_blocking},
-    time::{Instant, interval, sleep, sleep_until, timeout},
+    time::{Instant, interval, sleep_until, timeout},
 };
 
-use crate::{
-    limits::{AMENDMENTS_INTERVAL, CATCH_UP_GAP, CATCH_UP_TIMEOUT, RECEIPT_SAVE_GAP},
-    receipt_file,
-};
+use crate::limits::{AMENDMENTS_INTERVAL, CATCH_UP_GAP, CATCH_UP_TIMEOUT};
 
 /// Asks all guardians for amendments when a member names a keyset that the gateway does not know.
 /// The member may be ahead, and a sound request must never be rejected.
@@ -71,10 +63,7 @@ impl CatchUp {
 }
 
 /// Asks the guardians in turn, for ever. Those that an earlier run saw move are asked where they are now.
-pub async fn keep_up(federation: Arc<Federation>, receipt_file: Option<PathBuf>) {
-    if let Some(file) = receipt_file {
-        tokio::spawn(keep(file.with_added_extension("amendments"), federation.clone()));
-    }
+pub async fn keep_up(federation: Arc<Federation>) {
     let (mut turns, heard) = (interval(AMENDMENTS_INTERVAL), Arc::new(AtomicBool::new(true)));
     turns.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     for turn in 0.. {
@@ -96,34 +85,4 @@ pub async fn keep_up(federation: Arc<Federation>, receipt_file: Option<PathBuf>)
             }
         });
     }
-}
-
-/// Reads the file, and then saves each new chain until that succeeds. One step follows another,
-/// so a slow disk never puts an older chain over a newer one.
-async fn keep(file: PathBuf, federation: Arc<Federation>) -> Result<(), JoinError> {
-    let (path, followed) = (file.clone(), federation.clone());
-    let mut saved = spawn_blocking(move || load(&path, &followed)).await?;
-    loop {
-        let chain = federation.amendments();
-        let head = chain.head(federation.id());
-        if head != saved {
-            let path = file.clone();
-            match spawn_blocking(move || receipt_file::replace(&path, &encode(&*chain))).await? {
-                Ok(()) => saved = head,
-                Err(error) => {
-                    tracing::warn!(file = %file.display(), %error, "cannot save the amendments");
-                    sleep(AMENDMENTS_INTERVAL).await;
-                }
-            }
-        }
-        sleep(RECEIPT_SAVE_GAP).await;
-    }
-}
-
-/// Returns the head of what it held. A file that is missing or damaged costs only its links.
-fn load(file: &Path, federation: &Federation) -> Digest {
-    let chain = fs::read(file).ok().and_then(|bytes| decode::<Chain>(&bytes).ok());
-    let chain = chain.unwrap_or_default();
-    federation.follow(&chain.0);
-    chain.head(federation.id())
 }

@@ -1,4 +1,4 @@
-//! Carries the newest receipt over a restart.
+//! Carries the newest receipt, and the links of amendments, over a restart.
 //!
 //! Guardians that have all gone back to backups cannot know it until somebody shows them a later
 //! receipt, and such a restore is likely to restart the gateways too. No call waits for this file,
@@ -7,15 +7,18 @@
 use std::{
     fs::{self, File},
     io::{self, ErrorKind, Read, Write},
+    mem,
     path::{Path, PathBuf},
     sync::Mutex,
 };
 
 use harbormint_client::Quorum;
-use harbormint_protocol::{Federation, ShownReceipt, decode, encode, limits::FRAME_BYTES_MAX};
+use harbormint_protocol::{
+    Chain, Digest, Federation, ShownReceipt, decode, encode, limits::FRAME_BYTES_MAX,
+};
 use tokio::{
     task::spawn_blocking,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tracing::warn;
 
@@ -37,38 +40,98 @@ pub async fn check(file: &Path) -> io::Result<()> {
     )))
 }
 
-/// The receipt that an earlier run saved, if it is a true one of this federation.
+/// Has `federation` follow the links that an earlier run saved, and returns the receipt that it saved.
 ///
+/// That receipt is not judged here. If it does not verify, the links that it needs may only be missing.
 /// After an error the file must not be written over. It may hold the only proof of a lost history.
 pub async fn read(file: &Path, federation: &Federation) -> io::Result<Option<ShownReceipt>> {
+    let (path, followed) = (links_file(file), federation.share());
+    // A file that is missing or damaged costs only its links.
+    let follow = spawn_blocking(move || {
+        let chain = fs::read(path).ok().and_then(|bytes| decode::<Chain>(&bytes).ok());
+        followed.follow(&chain.unwrap_or_default().0);
+    });
     let path = file.to_owned();
-    let bytes = match timeout(RECEIPT_READ_WAIT_MAX, spawn_blocking(move || load(&path))).await?? {
+    let (_, loaded) = tokio::join!(
+        timeout(RECEIPT_READ_WAIT_MAX, follow),
+        timeout(RECEIPT_READ_WAIT_MAX, spawn_blocking(move || load(&path)))
+    );
+    let bytes = match loaded?? {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         bytes => bytes?,
     };
-    let shown = decode::<ShownReceipt>(&bytes).ok().filter(|shown| shown.was_signed(federation));
-    if shown.is_none() {
-        warn!(file = %file.display(), "no receipt of this federation can be read: starting without");
+    let shown = decode::<ShownReceipt>(&bytes).ok();
+    match &shown {
+        Some(shown) => federation.hold_receipt(shown.clone()),
+        None => warn!(file = %file.display(), "no receipt can be read: starting without"),
     }
     Ok(shown)
 }
 
-/// Saves the furthest receipt whenever it has moved on, for as long as the client runs.
-pub async fn keep(file: PathBuf, quorum: Quorum) {
-    let mut saved = None;
+/// Holds the furthest receipt, and saves it and the links whenever they move on, for as long as the client runs.
+///
+/// The links go first, since they are needed to check the receipt.
+pub async fn keep(file: Option<PathBuf>, quorum: Quorum) {
+    let federation = quorum.federation();
+    let mut files = file
+        .map(|it| (Saved::new(links_file(&it), "amendments"), Saved::new(it, "newest receipt")));
+    let (mut held, mut head) = (None, Digest(federation.id().0));
+    let mut shown_seatings = Vec::new();
     while let Ok(furthest) = quorum.furthest_receipt().await {
-        if let Some(shown) = furthest.filter(|shown| Some(shown.position()) > saved) {
-            let (path, bytes) = (file.clone(), encode(&shown));
-            match spawn_blocking(move || in_turn(|| replace(&path, &bytes))).await {
-                Ok(Ok(())) => saved = Some(shown.position()),
-                Ok(Err(error)) => {
-                    warn!(file = %file.display(), %error, "cannot save the newest receipt");
-                    sleep(RECEIPT_RETRY_GAP).await;
-                }
-                Err(_) => return,
-            }
+        let is_news = |it: &ShownReceipt| Some(it.position()) > held && it.was_signed(federation);
+        let news = furthest.filter(is_news);
+        if let Some(shown) = &news {
+            held = Some(shown.position());
+            federation.hold_receipt(shown.clone());
+        }
+        // Guardians that have lost the receipt's roster could not check it when they were first shown it.
+        let seatings = federation.held_receipt().map(|it| it.seatings).unwrap_or_default();
+        if !seatings.is_empty() && mem::replace(&mut shown_seatings, seatings.clone()) != seatings {
+            quorum.redial();
+        }
+        if let Some((links, receipt)) = &mut files {
+            let chain = federation.amendments();
+            let latest = chain.head(federation.id());
+            links.save((mem::replace(&mut head, latest) != latest).then(|| encode(&*chain))).await;
+            receipt.save(news.as_ref().map(encode)).await;
         }
         sleep(RECEIPT_SAVE_GAP).await;
+    }
+}
+
+fn links_file(receipt_file: &Path) -> PathBuf {
+    receipt_file.with_added_extension("amendments")
+}
+
+/// A file, and what it has yet to be given.
+struct Saved {
+    file: PathBuf,
+    /// What it holds, for the log.
+    subject: &'static str,
+    due: Option<Vec<u8>>,
+    retry_at: Instant,
+}
+
+impl Saved {
+    fn new(file: PathBuf, subject: &'static str) -> Self {
+        Self { file, subject, due: None, retry_at: Instant::now() }
+    }
+
+    /// Writes `news`, or else what it could not write before.
+    async fn save(&mut self, news: Option<Vec<u8>>) {
+        self.due = news.or(self.due.take());
+        let Some(bytes) = self.due.clone().filter(|_| self.retry_at <= Instant::now()) else {
+            return;
+        };
+        let path = self.file.clone();
+        let written = spawn_blocking(move || in_turn(|| replace(&path, &bytes))).await;
+        match written.unwrap_or_else(|ended| Err(ended.into())) {
+            Ok(()) => self.due = None,
+            Err(error) => {
+                warn!(file = %self.file.display(), %error, "cannot save the {}", self.subject);
+                self.retry_at = Instant::now() + RECEIPT_RETRY_GAP;
+            }
+        }
     }
 }
 
@@ -119,7 +182,7 @@ fn try_permit(file: &Path) -> io::Result<()> {
 }
 
 /// A power cut leaves the old contents or the new.
-pub fn replace(file: &Path, bytes: &[u8]) -> io::Result<()> {
+fn replace(file: &Path, bytes: &[u8]) -> io::Result<()> {
     let file = std::path::absolute(file)?;
     let (draft, mut written) = create_draft(&file)?;
     let saved = written.write_all(bytes).and_then(|()| written.sync_all());

@@ -93,7 +93,7 @@ async fn run(
             }
         }
     }
-    tokio::spawn(amendments::keep_up(client.federation.clone(), receipt_file.clone()));
+    tokio::spawn(amendments::keep_up(client.federation.clone()));
     tokio::spawn(harbormint_client::amendments::follow_resizing(client.clone()));
     client.hold = HOLD_FOR_GUARDIANS;
     client.asks_ready = true;
@@ -104,9 +104,7 @@ async fn run(
     let budgets = Budgets::start(context.child("budgets"), screen_cores);
     let time_per_second = Duration::from_millis(500) * network_threads(client.workers) as u32;
     let quorum = Quorum::start(context.child("quorum"), client);
-    if let Some(file) = receipt_file {
-        tokio::spawn(receipt_file::keep(file, quorum.clone()));
-    }
+    tokio::spawn(receipt_file::keep(receipt_file, quorum.clone()));
     let capacity =
         http::Capacity { connections: connections_max(), bytes: HELD_BYTES_MAX, time_per_second };
     let (limiter, tls) = (rate.map(Limiter::new), entrance.tls.clone());

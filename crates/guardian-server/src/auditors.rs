@@ -46,8 +46,12 @@ pub(super) fn pages<R>(setup: &Setup<R>) -> Router {
     let monitor = setup.controls.monitor().clone();
     let head = async move |Path(nonce): Path<Nonce>| {
         let me = federation.find(&keys.identity.public());
-        let me = me.filter(|_| monitor.permissions().may_answer());
-        let head = monitor.amendments().chain.head(mint);
+        let ledger = monitor.amendments();
+        let era = federation.entered_eras().map_or(0, |it| it.restarts().count() as u32);
+        // Its word could lead a client back to a roster that has handed over without it.
+        let is_pledged = ledger.replacements.may_have_ended(era);
+        let me = me.filter(|_| monitor.permissions().may_answer() && !is_pledged);
+        let head = ledger.chain.head(mint);
         let sign = |me| encode(&HeadReport::sign(&keys.identity, (mint, me), nonce, head));
         me.map(sign).ok_or(StatusCode::SERVICE_UNAVAILABLE)
     };

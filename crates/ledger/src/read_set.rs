@@ -33,7 +33,7 @@ pub enum RequestStatus {
 }
 
 /// The key that [`ReadSet::holds_receipt`] needs, if the ledger can tell at all.
-pub fn receipt_key(ShownReceipt { receipt, summary }: &ShownReceipt) -> Option<LedgerKey> {
+pub fn receipt_key(ShownReceipt { receipt, summary, .. }: &ShownReceipt) -> Option<LedgerKey> {
     match summary {
         Some(summary) => Some(summary.terms.tag.ledger_key()),
         None => receipt.fact.payout.map(|_| receipt.fact.id.redemption_key()),

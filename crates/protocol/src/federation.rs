@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Account, Chain, Change, Denomination, Digest, Eras, Invite, Keyset, KeysetId, KeysetSpec, Link,
-    NoteFee, Seating, Unit, hash,
+    NoteFee, Seating, ShownReceipt, Unit, hash,
     keysets::Keysets,
     limits::{
         EPOCH_BATCH_BYTES_MAX, GUARDIANS_MAX, GUARDIANS_MIN, MOVES_MAX, NOTE_FEE_MAX,
@@ -61,6 +61,8 @@ struct Learnt {
     dropped: RwLock<BTreeSet<Digest>>,
     /// The reserves that operators have named. They take over before the amendment that says so.
     successors: RwLock<Vec<ReserveInfo>>,
+    /// See [`Federation::hold_receipt`].
+    receipt: RwLock<Option<ShownReceipt>>,
 }
 
 /// A federation file from a stranger, of which only the form has been read.
@@ -241,6 +243,7 @@ impl Federation {
             amendments: RwLock::new(chain.clone()),
             dropped: RwLock::default(),
             successors: RwLock::new(self.successors()),
+            receipt: RwLock::default(),
         };
         Self { file, learnt: learnt.into(), ..*self }
     }
@@ -300,6 +303,17 @@ impl Federation {
             self.take_amended_roster(&self.after_chain(ledger));
         }
         is_other
+    }
+
+    /// Notes a receipt that this program must go on being able to show. A client then drops no links
+    /// without which that cannot be checked, until operators have written it off.
+    pub fn hold_receipt(&self, shown: ShownReceipt) {
+        *self.learnt.receipt.write().unwrap_or_else(PoisonError::into_inner) = Some(shown);
+    }
+
+    /// The last one that it was given to [hold](Self::hold_receipt).
+    pub fn held_receipt(&self) -> Option<ShownReceipt> {
+        self.learnt.receipt.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     /// Whether its amendments should replace a `saved` chain, which another process may have written:
@@ -799,6 +813,7 @@ impl TryFrom<File> for Federation {
             amendments: RwLock::default(),
             dropped: RwLock::default(),
             successors: RwLock::default(),
+            receipt: RwLock::default(),
         };
         let (file, learnt) = (file.into(), learnt.into());
         Ok(Self { id: FederationId(id.0), file, learnt, view: View::Newest })

@@ -1,24 +1,41 @@
 //! A receipt that is held against a guardian's ledger, in case that has lost some of its history.
 
+use std::{
+    io::{self, Read},
+    iter,
+};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Attestation, Federation, FederationId, LedgerKey, Position, Receipt, RequestId, Summary, hash,
+    Attestation, Federation, FederationId, LedgerKey, Link, Position, Receipt, RequestId, Summary,
+    encode, hash,
 };
 
+/// With the longest receipt and summary, so many bytes of seatings fit a message between guardians.
+const SEATINGS_BYTES_MAX: usize = 20 << 10;
+
 /// A receipt, with what a ledger needs to look for it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ShownReceipt {
     /// The word of t guardians that the ledger holds a request.
     pub receipt: Receipt,
     /// That request. Records are filed by tag, and only this ties a tag to the receipt's id.
     pub summary: Option<Summary>,
+    /// The links that have seated its signers, oldest first, for a ledger that has lost those too.
+    pub seatings: Vec<Link>,
 }
 
 impl ShownReceipt {
     /// Where the request was accepted.
     pub fn position(&self) -> Position {
         self.receipt.fact.position
+    }
+
+    /// The same with the seatings among `links`, unless those are too long to be shown.
+    pub fn with_seatings<'a>(self, links: impl Iterator<Item = &'a Link>) -> Option<Self> {
+        let seatings = Vec::from_iter(links.filter(|it| it.amendment.seating().is_some()).cloned());
+        (encode(&seatings).len() <= SEATINGS_BYTES_MAX).then_some(Self { seatings, ..self })
     }
 
     /// Whether t guardians signed the receipt, and any summary is of its request.
@@ -40,13 +57,47 @@ impl ShownReceipt {
     fn signers(&self, federation: &Federation) -> Option<Federation> {
         let is_its_own = |summary: &Summary| summary.id(federation.id()) == self.receipt.fact.id;
         self.summary.as_ref().is_none_or(is_its_own).then_some(())?;
-        federation.under_each_roster().find(|then| self.receipt.verify(then))
+        federation.under_each_roster().find_map(|known| {
+            let mut links = self.seatings.iter();
+            let next = |then: &Federation| {
+                let link = links.next().filter(|it| it.verify(then))?;
+                then.after_seating(link.amendment.seating()?)
+            };
+            iter::successors(Some(known), next).find(|then| self.receipt.verify(then))
+        })
+    }
+}
+
+/// The lowest bit of a byte says whether `summary` follows, and the next whether `seatings` do.
+impl BorshSerialize for ShownReceipt {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let seatings = Some(&self.seatings).filter(|it| !it.is_empty());
+        let flags = u8::from(self.summary.is_some()) | u8::from(seatings.is_some()) << 1;
+        (&self.receipt, flags).serialize(writer)?;
+        self.summary.iter().try_for_each(|it| it.serialize(writer))?;
+        seatings.map_or(Ok(()), |it| it.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for ShownReceipt {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (receipt, flags) = <(Receipt, u8)>::deserialize_reader(reader)?;
+        let summary = (flags & 1 == 1).then(|| Summary::deserialize_reader(reader)).transpose()?;
+        let seatings = match flags >> 1 {
+            0 => Some(Vec::new()),
+            1 => {
+                let links = Vec::deserialize_reader(&mut reader.take(SEATINGS_BYTES_MAX as u64))?;
+                Some(links).filter(|it| !it.is_empty())
+            }
+            _ => None,
+        };
+        Ok(Self { receipt, summary, seatings: seatings.ok_or(io::ErrorKind::InvalidData)? })
     }
 }
 
 impl From<Receipt> for ShownReceipt {
     fn from(receipt: Receipt) -> Self {
-        Self { receipt, summary: None }
+        Self { receipt, summary: None, seatings: Vec::new() }
     }
 }
 

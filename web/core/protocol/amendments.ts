@@ -139,17 +139,29 @@ export function reportedHead(mint: Federation, nonce: Hex, head: Hex): Hex {
   return hash("endorsement", bytes32.write(mint.id), bytes32.write(subject));
 }
 
-/** The head that t different guardians state in answer to `nonce`. It throws if there is none. */
-export function agreedHead(mint: Federation, nonce: Hex, reports: Value<typeof HeadReports>): Hex {
-  const heads = mint.guardians.flatMap(({ identity }, number) => {
-    const it = reports.find(({ guardian }) => guardian === number);
-    return it && isSigned(identity, reportedHead(mint, nonce, it.head), it.signature)
-      ? it.head
-      : [];
+/** The guardians' answers to one question about their last amendment. */
+export interface HeadAnswers {
+  nonce: Hex;
+  reports: Value<typeof HeadReports>;
+}
+
+/**
+ * Whether the guardians stand at the last link of `theirs`. It takes the word of t of the roster that those
+ * links make. Former guardians can still sign as that roster, so enough of the signers must also have seats
+ * in `ours`. See "Lost links" in `docs/amendments.md`.
+ */
+export function isAgreed(ours: Federation, theirs: Federation, answers: HeadAnswers): boolean {
+  const [head, { guardians, t }] = [idAfter(theirs, theirs.chain.length), theirs.roster];
+  const digest = reportedHead(ours, answers.nonce, head);
+  const signers = guardians.filter(({ identity }, seat) => {
+    const report = answers.reports.find((it) => it.guardian === seat && it.head === head);
+    return report && isSigned(identity, digest, report.signature);
   });
-  const agreed = heads.find((head) => heads.filter((it) => it === head).length >= mint.t);
-  believe(agreed !== undefined, "too few guardians state one head");
-  return agreed;
+  const { guardians: seated, f } = ours.roster;
+  const countOurs = (some: Holder[]) =>
+    some.filter(({ identity }) => seated.some((it) => it.identity === identity)).length;
+  const needed = Math.min(Math.max(countOurs(guardians), f + 1), 2 * f + 1);
+  return signers.length >= t && countOurs(signers) >= needed;
 }
 
 export function hasFollowed(mint: Federation, { amendment }: Link): boolean {

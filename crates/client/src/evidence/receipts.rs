@@ -6,8 +6,8 @@ use std::{
 };
 
 use harbormint_protocol::{
-    Attested, Position, Proof, Receipt, Request, Serial, ShownReceipt, Statement, Tag, decode,
-    encode,
+    Attested, Federation, Position, Proof, Receipt, Request, Serial, ShownReceipt, Statement, Tag,
+    decode, encode,
 };
 
 use crate::limits::{RECEIPT_BYTES_MAX, RECEIPT_KEYS_MAX};
@@ -74,10 +74,17 @@ impl Receipts {
     }
 
     /// The receipt that a ledger which has lost history is likeliest to lack.
-    pub fn furthest(&self) -> Option<ShownReceipt> {
+    ///
+    /// The one that was given may be of a roster that `federation` has yet to learn of. It is shown
+    /// unchecked until there is another, which a false one must not hide.
+    pub fn furthest(&mut self, federation: &Federation) -> Option<ShownReceipt> {
+        if let Some(own) = &self.furthest {
+            self.given.take_if(|it| it.position() <= own.position || !it.was_signed(federation));
+        }
         let own = self.furthest.as_deref().map(|kept| ShownReceipt {
             receipt: kept.receipt(),
             summary: Some(kept.request.summary()),
+            seatings: Vec::new(),
         });
         self.given.clone().into_iter().chain(own).max_by_key(ShownReceipt::position)
     }

@@ -169,7 +169,7 @@ pub fn start<E: Runtime>(runtime: E, config: Config) -> Started {
 }
 
 impl<E: Runtime> EventLoop<E> {
-    /// Gives `inbox` back if a guardian has been added or removed.
+    /// Gives `inbox` back if a guardian has been added or removed, or all are to be dialled again.
     async fn run(mut self, mut inbox: Inbox) -> Option<Inbox> {
         let mut events = Vec::new();
         loop {
@@ -181,7 +181,8 @@ impl<E: Runtime> EventLoop<E> {
                 },
                 None => _ = receive.await,
             }
-            if self.federation.is_outgrown() {
+            if self.federation.is_outgrown() || events.iter().any(|it| matches!(it, Event::Redial))
+            {
                 events.into_iter().for_each(|event| _ = self.events.send(event));
                 return Some(inbox);
             }
@@ -190,6 +191,7 @@ impl<E: Runtime> EventLoop<E> {
             for event in events.drain(..) {
                 match event {
                     Event::Stop => return None,
+                    Event::Redial => {}
                     Event::Call(call) => self.call(call),
                     Event::Link(guardian, news) => self.news(guardian, news),
                     Event::Combined(combinations, lies) => self.combined(combinations, lies),
@@ -199,7 +201,7 @@ impl<E: Runtime> EventLoop<E> {
                     }
                     Event::Resolved(verdicts) => self.resolved(verdicts),
                     Event::Furthest(asker) => {
-                        _ = asker.send(self.requests.shared.receipts.furthest())
+                        _ = asker.send(self.requests.shared.furthest_receipt())
                     }
                 }
             }
@@ -271,7 +273,7 @@ impl<E: Runtime> EventLoop<E> {
                 self.sessions.send(guardian, Query::ExplainPauses);
                 self.sessions.send(guardian, Query::DivideShares);
                 // The guardian may have lost its disk since it was last told.
-                if let Some(receipt) = self.requests.shared.receipts.furthest() {
+                if let Some(receipt) = self.requests.shared.furthest_receipt() {
                     self.sessions.send(guardian, Query::Show(Box::new(receipt)));
                 }
                 self.evidence.forget_leavers();

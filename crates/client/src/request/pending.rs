@@ -7,8 +7,8 @@ use std::{
 };
 
 use harbormint_protocol::{
-    Federation, GuardianId, Notice, Outcome, Query, Rejection, Request, RequestId, Statement,
-    Summary,
+    Federation, GuardianId, Notice, Outcome, Query, Rejection, Request, RequestId, ShownReceipt,
+    Statement, Summary,
 };
 use harbormint_steps::{self as steps, Step};
 
@@ -40,6 +40,13 @@ pub struct Shared {
     pub receipts: Receipts,
     pub backlogs: Backlogs,
     pub metrics: Metrics,
+}
+
+impl Shared {
+    /// See [`Receipts::furthest`].
+    pub fn furthest_receipt(&mut self) -> Option<ShownReceipt> {
+        self.receipts.furthest(&self.federation)
+    }
 }
 
 pub struct PendingRequest {

@@ -588,6 +588,7 @@ fn true_receipts_and_forged_ones_halt_nobody_who_is_merely_behind() {
         let request = member.replacing(&notes[..1]).spend(&notes[..1]);
         let receipt = member.accepted(&request).await.receipt;
         let with = |request: &Request| ShownReceipt {
+            seatings: Vec::new(),
             receipt: receipt.clone(),
             summary: Some(request.summary()),
         };

@@ -313,7 +313,7 @@ fn a_receipt_is_found_by_its_summary_and_a_redemption_by_its_id() {
         let (id, payout) = (request.id(DEALT.federation.id()), request.terms.payout);
         let fact = Acceptance { id, position: Position(position), payout };
         let summary = has_summary.then(|| request.summary());
-        let shown = ShownReceipt { receipt: Certificate::new(fact, vec![]), summary };
+        let shown = ShownReceipt { summary, ..Certificate::new(fact, vec![]).into() };
         ledger.read_set(Vec::from_iter(receipt_key(&shown))).holds_receipt(&shown)
     };
     assert_eq!(holds(request(1, &[1]), 1, true), Some(true));

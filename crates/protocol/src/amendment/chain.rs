@@ -45,6 +45,12 @@ impl Chain {
         head == self.head(mint) || self.0.iter().any(|link| link.amendment.previous == head)
     }
 
+    /// Its links up to the one that makes `head`, if it [passes](Self::passes) that.
+    pub fn up_to(&self, mint: FederationId, head: Digest) -> Option<Self> {
+        let kept = self.0.iter().take_while(|link| link.amendment.previous != head);
+        self.passes(mint, head).then(|| Self(kept.cloned().collect()))
+    }
+
     /// The amendment with this number. The first has number 1.
     pub fn link(&self, number: u64) -> Option<&Link> {
         self.0.get(usize::try_from(number.checked_sub(1)?).ok()?)

@@ -1,10 +1,14 @@
 //! The guardians' fresh word on their last amendment. It lets a client drop links that a signed restart has lost.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::SigningKey;
 
 use super::Endorsement;
-use crate::{Digest, Federation, FederationId, GuardianId, Nonce, hash};
+use crate::{
+    Chain, Digest, Federation, FederationId, GuardianId, Nonce, hash, limits::GUARDIANS_MAX,
+};
 
 /// One guardian's statement of the [head](crate::Chain::head) of the amendments in its ledger.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,23 +31,48 @@ impl HeadReport {
         }
     }
 
-    /// The head that t different guardians state in answer to `nonce`, if there is one.
+    /// The part of the verified `chain` at whose head the guardians stand, by their answers to `nonce`.
     ///
-    /// A keyset that has signed a note is in the ledgers of t guardians, so no such head lies before it.
-    pub fn agreed(reports: &[Self], federation: &Federation, nonce: Nonce) -> Option<Digest> {
-        let first_of = |id| reports.iter().find(|it| it.endorsement.guardian == id);
-        let is_signed = |it: &&Self| it.endorsement.verify(federation, subject(nonce, it.head));
-        let sound = federation.guardian_ids().filter_map(first_of).filter(is_signed);
-        let heads = Vec::from_iter(sound.map(|it| it.head));
-        let has_quorum =
-            |head: &&Digest| heads.iter().filter(|it| it == head).count() >= federation.t();
-        heads.iter().find(has_quorum).copied()
+    /// It takes t of the roster that those links make. Former guardians can still sign as that roster,
+    /// so enough of the signers must also have seats in the roster of the client, which is `ours`.
+    pub fn agreed(
+        reports: &[Self],
+        chain: &Chain,
+        ours: &Federation,
+        nonce: Nonce,
+    ) -> Option<Chain> {
+        let reports = &reports[..reports.len().min(GUARDIANS_MAX)];
+        let heads = BTreeSet::from_iter(reports.iter().map(|it| it.head));
+        heads.into_iter().find_map(|head| {
+            let kept = chain.up_to(ours.id(), head)?;
+            let then = ours.after_chain(&kept);
+            let has_signed = |seat: &GuardianId| {
+                let report = reports.iter().find(|it| it.guardian() == *seat && it.head == head);
+                report.is_some_and(|it| it.endorsement.verify(&then, subject(nonce, head)))
+            };
+            let signers = Vec::from_iter(then.guardian_ids().filter(has_signed));
+            let is_ours =
+                |it: &GuardianId| ours.find(&then.guardians()[it.index()].identity).is_some();
+            let shared = then.guardian_ids().filter(is_ours).count();
+            let needed = witnesses_min(shared, ours.f());
+            let seated = signers.iter().copied().filter(is_ours).count();
+            (signers.len() >= then.t() && seated >= needed).then_some(kept)
+        })
     }
 
     /// Who is said to have signed it.
     pub fn guardian(&self) -> GuardianId {
         self.endorsement.guardian
     }
+}
+
+/// How many of a client's roster must report a head, if `shared` of it are in the head's roster too.
+///
+/// A link that is in use is in t ledgers, so any 2f+1 include an honest guardian that has it. If the
+/// rosters share fewer, it takes all of those, and more than f. An honest one that has missed a change
+/// of the roster has then pledged, and reports no head.
+fn witnesses_min(shared: usize, f: usize) -> usize {
+    shared.clamp(f + 1, 2 * f + 1)
 }
 
 fn subject(nonce: Nonce, head: Digest) -> Digest {

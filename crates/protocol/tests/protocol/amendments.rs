@@ -132,14 +132,16 @@ fn the_longest_ballot_is_within_the_limit_for_bodies() {
 
 #[test]
 fn a_head_takes_the_fresh_word_of_t_different_guardians() {
-    let (federation, nonce, head) = (SMALL.federation(), Nonce([1; 32]), Digest([2; 32]));
+    let (federation, nonce) = (SMALL.federation(), Nonce([1; 32]));
+    let chain = Chain(vec![link(federation, vec![pays(1)])]);
+    let head = chain.head(federation.id());
     let report = |signer: usize, guardian, nonce, head| {
         let identity = &SMALL.0.guardians[signer].identity;
         HeadReport::sign(identity, (federation.id(), GuardianId(guardian)), nonce, head)
     };
     let agreed = |third| {
         let reports = [report(0, 0, nonce, head), report(1, 1, nonce, head), third];
-        HeadReport::agreed(&reports, federation, nonce)
+        HeadReport::agreed(&reports, &chain, federation, nonce).map(|it| it.head(federation.id()))
     };
     assert_eq!(agreed(report(2, 2, nonce, head)), Some(head));
     for third in [

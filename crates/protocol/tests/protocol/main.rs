@@ -10,6 +10,7 @@ mod eras;
 mod facts;
 mod federation;
 mod fees;
+mod heads;
 mod listings;
 mod mint;
 mod payments;

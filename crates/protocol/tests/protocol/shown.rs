@@ -10,6 +10,7 @@ fn a_shown_receipt_takes_t_signers_and_no_summary_but_its_own() {
     let show = |signers, request: Option<&Request>| ShownReceipt {
         receipt: MINT.certify(acceptance(own.id(MINT.federation().id()), 9), 0..signers),
         summary: request.map(Request::summary),
+        seatings: Vec::new(),
     };
     assert_eq!(show(5, None).position(), Position(9));
     let holds = |signers| {

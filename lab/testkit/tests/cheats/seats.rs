@@ -154,7 +154,7 @@ fn queries_that_wait_behind_a_shown_receipt_count_for_their_memory() {
         let fact = Acceptance { id: RequestId([0; 32]), position: Position(1), payout: None };
         let receipt = Receipt { fact, attestations: Vec::new() };
         let mut queries = vec![longest_find(); 6];
-        queries.push(Query::Show(Box::new(ShownReceipt { receipt, summary: None })));
+        queries.push(Query::Show(Box::new(ShownReceipt::from(receipt))));
         queries.resize(FRAME_QUERIES_MAX, Query::Ready);
         let (frame, mut sessions) = (encode(&queries), seated(world, &den, SEATS - 24).await);
         let is_thrown_out = join_all(sessions.iter_mut().map(async |(sender, receiver)| {

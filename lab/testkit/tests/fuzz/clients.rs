@@ -29,7 +29,7 @@ fn requests() {
 #[test]
 fn queries() {
     let (id, summary) = (acceptance().id, spend().summary());
-    let shown = ShownReceipt { receipt: certify(acceptance()), summary: Some(summary.clone()) };
+    let shown = ShownReceipt { summary: Some(summary.clone()), ..certify(acceptance()).into() };
     let frames = [
         vec![Query::Submit(spend()), Query::Watch { id, tag: summary.terms.tag }],
         vec![Query::Inquire(claim()), Query::Ready],

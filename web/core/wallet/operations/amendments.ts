@@ -2,7 +2,14 @@
 
 import { Code, ignoreSilence, Problem } from "../../errors.ts";
 import { Gateways } from "../../net/gateways.ts";
-import { extend, hasFollowed, idAfter, verifyLink, type Link } from "../../protocol/amendments.ts";
+import {
+  extend,
+  hasFollowed,
+  idAfter,
+  isAgreed,
+  verifyLink,
+  type Link,
+} from "../../protocol/amendments.ts";
 import { Federation } from "../../protocol/federation.ts";
 import { UpdateText } from "../../protocol/text.ts";
 import { reroute, type Context } from "../context.ts";
@@ -57,11 +64,17 @@ async function dropLost(context: Context, url: string): Promise<void> {
   const { connection, mint } = context.gateways;
   const headOf = (it: Federation) => idAfter(it, it.chain.length);
   const ours = headOf(mint);
-  const head = await new Gateways(connection, mint, [url]).rivalHead();
-  if (head === undefined || head === ours) return;
+  const answers = await new Gateways(connection, mint, [url]).rivalHeads();
+  if (!answers?.reports.some(({ head }) => head !== ours)) return;
+  // Their roster may be another than ours, so the reports can be checked only with their links.
   const theirs = new Federation(mint.file);
   const source = new Gateways(connection, theirs, [url]);
-  while (headOf(theirs) !== head) extend(theirs, (await source.nextLink("exists"))!);
+  while (!isAgreed(mint, theirs, answers)) {
+    const link = await source.nextLink();
+    if (!link) return;
+    extend(theirs, link);
+  }
+  if (headOf(theirs) === ours) return;
   const links = theirs.chain.map(({ link }) => link);
   // A link that has come since the guardians were asked may be newer than their word.
   await context.store.update((purse) => {
