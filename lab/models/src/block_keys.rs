@@ -76,6 +76,7 @@ impl Rules {
             has_lost_votes: false,
             has_outlived_votes: false,
             is_stalled: true,
+            has_awaited_reminders: true,
             era_start: None,
             run_file: if self.run_files {
                 RunFile::Open { block, has_votes: true }

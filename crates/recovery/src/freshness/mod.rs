@@ -195,6 +195,9 @@ pub struct Observations {
     pub run_file: RunFile,
     /// `None` until the reserve has answered.
     pub rows: Option<RecordedTips>,
+    /// Whether the reserve had been answering for a while when it gave those. Any guardian that runs in a
+    /// later era has then had the time to remind it of that era.
+    pub has_awaited_reminders: bool,
     /// The peers that have answered the roll call.
     pub peers: Vec<Peer>,
 }
@@ -272,9 +275,13 @@ impl Observations {
     /// f+1 open peers include an honest one, which has passed this gate itself. Failing that, one true
     /// disk among all n is enough to show what the others have lost.
     fn is_roll_complete(&self) -> bool {
-        let content = || self.peers.iter().filter(|peer| peer.fit.is_held());
-        content().filter(|peer| peer.is_open).count() > faults_max(self.n)
-            || content().count() + 1 >= self.n
+        let content = self.peers.iter().filter(|peer| peer.fit.is_held());
+        self.has_open_witness() || content.count() + 1 >= self.n
+    }
+
+    fn has_open_witness(&self) -> bool {
+        let open = self.peers.iter().filter(|peer| peer.is_open && peer.fit.is_held());
+        open.count() > faults_max(self.n)
     }
 
     fn call_the_roll(&self) -> Result<FreshnessSource, Wait> {
@@ -285,6 +292,9 @@ impl Observations {
             return Err(Wait::OldRow { height });
         } else if !self.is_roll_complete() {
             return Err(Wait::RollCall);
+        } else if !self.has_open_witness() && !self.has_awaited_reminders {
+            // The true disk may be a newcomer's, which is on no roll that these folders know.
+            return Err(Wait::Reserve);
         }
         // A roll call cannot find a vote that nobody heard, and a fresh block outlives it.
         let closed = self.peers.iter().filter(|peer| !peer.is_open).count();

@@ -40,8 +40,16 @@ fn cold() -> Observations {
         era_start: None,
         run_file: super::RunFile::Empty,
         rows: Some(rows(&[(10, true)])),
+        has_awaited_reminders: true,
         peers: peers(0, 6),
     }
+}
+
+#[test]
+fn a_roll_call_of_closed_guardians_waits_until_a_newcomer_can_have_reminded_the_reserve() {
+    let early = Observations { has_awaited_reminders: false, ..cold() };
+    assert_eq!(early.judge(), Err(Wait::Reserve));
+    assert_eq!(Observations { peers: peers(3, 3), ..early }.judge(), Ok(RollCall));
 }
 
 fn killed(height: u64, is_ours: bool) -> Observations {

@@ -183,6 +183,7 @@ impl Rules {
             has_lost_votes: false,
             has_outlived_votes: false,
             is_stalled: true,
+            has_awaited_reminders: true,
             era_start: None,
             run_file: me.run_file.map_or(RunFile::Empty, named),
             rows: hears_rows.then(|| self.rows(state, index)),

@@ -14,7 +14,9 @@ use harbormint_recovery::{
 use harbormint_reserve::RecordedTips;
 use tokio::sync::watch;
 
-use super::{history::History, recording::BlockRecorder, roll_call::RollCall};
+use super::{
+    history::History, recorded_tips::HeardRows, recording::BlockRecorder, roll_call::RollCall,
+};
 use crate::{
     Error, Monitor, RunFile, Runtime,
     lane::checked::Checked,
@@ -32,8 +34,7 @@ pub(crate) struct FreshnessSources<E: Runtime> {
     pub run_file: RunFile,
     /// What that said at the start, or before a seal emptied it.
     pub answered_height: u64,
-    /// The valid rows, as the reserve last showed them since the start.
-    pub rows: watch::Receiver<Option<Arc<RecordedTips>>>,
+    pub rows: watch::Receiver<Option<HeardRows>>,
 }
 
 pub(crate) struct FreshnessCheck<E: Runtime> {
@@ -85,9 +86,10 @@ impl<E: Runtime> FreshnessCheck<E> {
         }
         // Once the reserve has helped to open the freshness check, answering must not need it a second time.
         let has_payouts = self.sources.lost_history.comparison() > Comparison::Asking;
-        let rows = self.sources.rows.borrow().clone().filter(|_| has_payouts);
+        let heard = self.sources.rows.borrow().clone().filter(|_| has_payouts);
         let note = self.sources.run_file.read()?;
-        let Some(seen) = self.observe(note, rows.as_deref()).await else { return Ok(()) };
+        let Some(seen) = self.observe(note, heard.as_ref()).await else { return Ok(()) };
+        let rows = heard.map(|it| it.rows);
         if seen.is_new_mint() {
             self.ordering.begin_anew();
         }
@@ -109,7 +111,7 @@ impl<E: Runtime> FreshnessCheck<E> {
     async fn observe(
         &mut self,
         note: Option<RunNote>,
-        rows: Option<&RecordedTips>,
+        heard: Option<&HeardRows>,
     ) -> Option<Observations> {
         let Seat { eras, federation, .. } = &*self.seat;
         let FreshnessSources { history, lost_history, roll_call, .. } = &self.sources;
@@ -149,10 +151,11 @@ impl<E: Runtime> FreshnessCheck<E> {
             is_stalled: now >= self.newest_view.1 + STALL_TIMEOUT,
             era_start,
             run_file,
-            rows: match rows {
-                Some(rows) => Some(history.sight_rows(rows).await?),
+            rows: match heard {
+                Some(heard) => Some(history.sight_rows(&heard.rows).await?),
                 None => None,
             },
+            has_awaited_reminders: heard.is_some_and(|it| it.is_repeat),
             peers,
         })
     }

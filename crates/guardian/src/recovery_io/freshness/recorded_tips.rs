@@ -20,7 +20,7 @@ use crate::{
     cpu_pool::CpuPool,
     lag::Lag,
     lane::{checked::Checked, unapplied::Unapplied},
-    limits::RESERVE_RETRY_INTERVAL,
+    limits::{BOARD_INTERVAL, RESERVE_RETRY_INTERVAL},
     metrics::Stage,
     recovery_io::reserve_cursor::CursorWatch,
     reserve::ask_reserve,
@@ -42,6 +42,17 @@ pub(crate) struct TipTask<E: Runtime, R> {
     pub run_file: RunFile,
 }
 
+/// The valid rows, as the reserve last showed them since the start.
+#[derive(Clone)]
+pub(crate) struct HeardRows {
+    pub rows: Arc<RecordedTips>,
+    /// Whether it has answered the call before too. Between the two, each guardian that runs has read
+    /// the board, and has reminded the reserve of any later era.
+    pub is_repeat: bool,
+}
+
+const _: () = assert!(RECORD_REPEAT_INTERVAL.as_millis() >= 2 * BOARD_INTERVAL.as_millis());
+
 /// How a call with a row has ended.
 enum Outcome {
     Stored,
@@ -51,27 +62,26 @@ enum Outcome {
 }
 
 impl<E: Runtime, R: TipKeeper> TipTask<E, R> {
-    pub async fn run(
-        self,
-        heard: watch::Sender<Option<Arc<RecordedTips>>>,
-    ) -> Result<Infallible, Error> {
+    pub async fn run(self, heard: watch::Sender<Option<HeardRows>>) -> Result<Infallible, Error> {
         // A call for the rows that hangs must not hold back the first row.
         Ok(try_join(self.read(&heard), self.write(&heard)).await?.1)
     }
 
-    async fn read(&self, heard: &watch::Sender<Option<Arc<RecordedTips>>>) -> Result<(), Error> {
+    async fn read(&self, heard: &watch::Sender<Option<HeardRows>>) -> Result<(), Error> {
         let Self { context, seat, monitor, .. } = self;
-        let mut last_failure = None;
+        let (mut last_failure, mut is_repeat) = (None, false);
         while monitor.lifecycle().freshness.is_err() {
             match self.valid_rows().await {
                 Ok(rows) => {
                     if rows.is_frozen && rows.era == seat.eras.current() {
                         self.recorder.anchor_for_next_era().await?;
                     }
-                    heard.send_replace(Some(Arc::new(rows)));
+                    heard.send_replace(Some(HeardRows { rows: Arc::new(rows), is_repeat }));
+                    is_repeat = true;
                     context.sleep(RECORD_REPEAT_INTERVAL).await;
                 }
                 Err(error) => {
+                    is_repeat = false;
                     if last_failure.replace(error.clone()).as_ref() != Some(&error) {
                         tracing::info!("cannot read the rows at the reserve: {error}");
                     }
@@ -92,10 +102,7 @@ impl<E: Runtime, R: TipKeeper> TipTask<E, R> {
         Ok(self.pool.run(Stage::Background, verify).await)
     }
 
-    async fn write(
-        &self,
-        heard: &watch::Sender<Option<Arc<RecordedTips>>>,
-    ) -> Result<Infallible, Error> {
+    async fn write(&self, heard: &watch::Sender<Option<HeardRows>>) -> Result<Infallible, Error> {
         let Self { context, lag, monitor, .. } = self;
         let Seat { federation, keys, me, .. } = &*self.seat;
         let ordering = self.ordering.status();
@@ -109,7 +116,7 @@ impl<E: Runtime, R: TipKeeper> TipTask<E, R> {
         let mut recorder = Recorder::new(certificate.height());
         self.recorder.until(|it| it.wanted.is_some()).await;
         let at_the_gate = heard.borrow().clone();
-        if let Some(rows) = at_the_gate
+        if let Some(HeardRows { rows, .. }) = at_the_gate
             && self.judge_own(&rows, true).await == Some(Ok(()))
         {
             recorder.adopt(rows.of(*me).map(RecordedTip::id));

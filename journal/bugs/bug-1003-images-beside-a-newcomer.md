@@ -1,0 +1,44 @@
+# Bug 1003: founders' images opened although an added guardian had later receipts
+
+**Mended as far as the histories differ.** A separate test of changing a running mint found it on `8c260d9b`.
+Four founders and the reserve started from disk images of before a fifth guardian was added. They opened, and a token paid twice. If the fifth was running, that was a race.
+
+## The cause
+
+A roll call counts the roster of the folder's own era. The newcomer is not on it, and is heard only when it reminds the reserve of its era, for which nobody waited.
+
+## What is mended
+
+**A newcomer that runs.** Each guardian reads the reserve's board every second, and reminds the reserve of later eras. A roll call among closed guardians now opens only on the reserve's second answer in a row, which comes 2 s after the first.
+By then the reserve names the later era, the founders move to it, and they wait for the newcomer's ledger. It needs no new timer. It costs up to 2 s when a mint reopens after a joint power cut.
+
+**A gateway with a later receipt.** The founders could not check a receipt of a roster that they had never heard of, so it did not halt them. With [bug 1002](bug-1002-lost-seating-strands-clients.md) mended, the gateway would even have dropped its links and served them.
+Now a gateway keeps its links while its receipt needs them and is not written off. It dials again, and shows the receipt with the links that seated its signers.
+A guardian follows those from a roster that it knows. As for any receipt, more than f of the signers must have seats in its own roster.
+
+The seatings follow a flag in a byte that was 0 or 1. Every stored receipt keeps its bytes, and a gateway sends the new form only in this case.
+
+The gateway notices within 2 s of the founders' opening. Until then a member who calls the guardians directly, or through a gateway with no such receipt, can spend a note again. So can any member after a lost *replacement*, which renumbers nobody.
+
+## What cannot be told
+
+Take two histories that are the same up to the moment T at which the images are taken, before any ballot for the newcomer.
+
+- In the first, all five machines lose their power at T, and start again a week later. No guardian is ever added.
+- In the second, a guardian is added, payments are made, and a week later the five machines start from the images. The newcomer and all gateways with later receipts are off or cut off.
+
+Each disk holds the same bits in both, anchors and key files included. Memory is empty, the clocks agree, and the machines hear only from each other. So any program does the same in both.
+The first must open, since every guardian is up on its true disk, and the mint promises to return unaided. So the second opens too. Nothing that the addition writes can help, as it is written after T.
+A newcomer whose messages are late by more than any fixed wait is the same case.
+
+Only giving up the unaided return would close it, or a store outside all five disks that cannot go back. The founders stop as soon as the newcomer or such a gateway is heard.
+
+## What lost
+
+A gateway could carry the eras, and hand them to the guardians as the newcomer does. But operators who restore backups on purpose would be moved to an era of which nobody has the ledger, and no restart may go back behind an era's start. A halt leaves `--accept-loss` open. That was not built.
+
+## The tests
+
+- `founders_images_wait_for_a_newcomer_that_runs_and_a_restart_takes_its_ledger`
+- `founders_images_halt_for_a_gateways_receipt_of_a_roster_that_they_have_never_heard_of`
+- `founders_images_that_have_opened_stop_once_the_newcomer_starts`, for the case that cannot be told
