@@ -43,6 +43,18 @@ impl Misconduct {
         }
     }
 
+    /// The present seat of the guardian that this convicts under the roster of its own time, whoever
+    /// has left since. It is only for a proof that was checked in that time.
+    pub(crate) fn culprit_since(
+        &self,
+        federation: &Federation,
+        rng: &mut impl CryptoRng,
+    ) -> Option<GuardianId> {
+        federation
+            .under_each_roster()
+            .find_map(|then| federation.find(&then.guardian(self.culprit(&then, rng)?)?.identity))
+    }
+
     /// The guardian, present or former, whose key this convicts, and the seat that it had.
     ///
     /// A leaver and f present cheats are f+1 of an earlier roster. So a witness counts only while it has
@@ -122,13 +134,15 @@ impl Conviction {
 
 /// Judges a batch on this thread, as a worker would, against the roster that the batch names.
 ///
-/// Its author may know a roster, a keyset or an era that we do not, so nothing that depends on one counts.
+/// Its author may know a roster, a keyset, a reserve or an era that we do not, so nothing that depends on one counts.
 fn is_invalid(federation: &Federation, payload: &[u8], rng: &mut impl CryptoRng) -> bool {
     let Ok(batch) = decode::<LaneBatch>(payload) else { return true };
     let Some(then) = batch.under_its_roster(federation) else { return false };
     let verdicts = verify_entries(&then, batch.entries.iter(), rng).into_iter();
     batch.entries.iter().zip(verdicts).any(|pair| match pair {
         (_, Ok(_) | Err(Rejection::UnknownKeyset)) => false,
+        // A later reserve may have signed it.
+        (Entry::Excerpt(_) | Entry::Paid(_), Err(_)) => false,
         // An earlier roster may have signed it, which only the list of eras shows.
         (Entry::Amendment(step), Err(_)) => !matches!(**step, AmendmentStep::Succession(_)),
         (_, Err(_)) => true,

@@ -77,6 +77,57 @@ fn a_liar_is_named_through_a_gateway_and_the_proofs_hold_offline() {
     }
 }
 
+/// Guardian 3 gets the cheat's number when guardian 0 leaves. Both proofs are about a rotated keyset.
+#[test]
+fn proofs_outlast_a_restart_a_renumbering_and_a_second_cheat_with_the_same_number() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut local = seeded(&program(), Layout::new(folder.path().join("mint")), 5, |_| ()).unwrap();
+    let (second, judge) = (GuardianId(3), Node::Guardian(GuardianId(1)));
+    [CHEAT, second].into_iter().for_each(|it| local.corrupt(it));
+    local.start_all().unwrap();
+    let run = |arguments: &str| harbormint(folder.path(), arguments).unwrap();
+    let invite = Invite::new(local.federation(), vec![local.url(Node::Gateway(0))]);
+    run(&format!("wallet join {invite}"));
+    run("wallet faucet 10000");
+
+    let amend = |local: &Local, options: &str, last: &str| {
+        let keys = |operator| local.layout().keys(Node::Guardian(GuardianId(operator)));
+        for operator in 1..5 {
+            run(&format!("amend propose {options} --keys {}", keys(operator).display()));
+        }
+        let list = format!("amend list --keys {}", keys(1).display());
+        until(|| harbormint(folder.path(), &list).is_ok_and(|it| it.contains(last)));
+    };
+    let has_convicted = |local: &Local, seats: &[u8]| {
+        local.status(judge).is_ok_and(|it| it.convicted.iter().map(|it| it.0).eq(seats.to_vec()))
+    };
+    let cheat = |local: &Local, cheat, seats: &[u8]| {
+        local.cheat(cheat, &[(Attack::BadShares, 1.0)].into()).unwrap();
+        until(|| !run("wallet deposit 1 --timeout 600").is_empty() && has_convicted(local, seats));
+        local.cheat(cheat, &[].into()).unwrap();
+    };
+    // A gateway would show its proofs again.
+    let restart = |local: &mut Local, files, seats: &[u8]| {
+        let proofs = local.layout().data(judge).join("proofs");
+        let is_whole = |it: &fs::DirEntry| it.metadata().is_ok_and(|it| it.len() > 200);
+        until(|| {
+            fs::read_dir(&proofs).is_ok_and(|it| it.flatten().filter(is_whole).count() >= files)
+        });
+        local.restart(Node::Gateway(0)).unwrap();
+        local.restart(judge).unwrap();
+        until(|| has_convicted(local, seats));
+    };
+
+    amend(&local, "--rotate-keys --notice 0s --overlap 0s", "retired");
+    cheat(&local, CHEAT, &[2]);
+    restart(&mut local, 1, &[2]);
+    local.wait_until_ready(judge).unwrap();
+    amend(&local, "--remove-guardian guardian-0", "has left");
+    until(|| has_convicted(&local, &[1]));
+    cheat(&local, second, &[1, 2]);
+    restart(&mut local, 2, &[1, 2]);
+}
+
 #[test]
 fn a_wallet_with_no_gateway_gets_valid_notes_and_names_the_liar() {
     let folder = tempfile::tempdir().unwrap();

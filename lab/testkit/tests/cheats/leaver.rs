@@ -243,6 +243,18 @@ fn a_batch_under_a_seating_that_was_lost_frames_nobody() {
 }
 
 #[test]
+fn the_word_of_a_reserve_that_the_judge_has_not_heard_of_frames_nobody() {
+    let (mint, successor) = (Mint::new(), SigningKey::from_seed([9; 32]));
+    let (id, pin) = (mint.now.id(), ReserveCursor { generation: None, head: JournalHead::EMPTY });
+    let excerpt =
+        Excerpt::sign(&successor, id, (Nonce([1; 32]), pin), pin.head, Finding::NoDeposit);
+    let paid = Paid::sign(&successor, id, vec![RequestId([1; 32])]);
+    for entry in [Entry::Excerpt(excerpt.into()), Entry::Paid(paid)] {
+        assert!(!mint.convicts_author(encode(&LaneBatch::new(vec![entry], &mint.now)), &mint.now));
+    }
+}
+
+#[test]
 fn they_have_nothing_paid_out() {
     let (mint, owner) = (Mint::new(), SigningKey::from_seed([7; 32]));
     let (reserve, amount, account) = (&mint.reserve, Amount(5), Account([9; 32]));
