@@ -11,11 +11,11 @@ use axum::{
     routing::get,
 };
 use commonware_runtime::{Clock, Spawner};
-use harbormint_client::amendments::{CARRIED_HEADER, follow_mint};
+use harbormint_client::amendments::{CARRIED_HEADER, eras, follow_mint};
 use harbormint_protocol::{
     Ballot, Federation, Petition, decode, encode, limits::AMENDMENT_BYTES_MAX, price,
 };
-use harbormint_transport::fair::Allowance;
+use harbormint_transport::{fair::Allowance, http::proxy::Proxy};
 
 use harbormint_guardian::{Controls, Monitor, Setup};
 
@@ -95,6 +95,7 @@ pub(super) fn keep_up<R>(
             let monitor = controls.monitor();
             if caught_up(monitor).is_err() {
                 follow_mint(&federation, reserve_url.as_deref(), PATIENCE).await;
+                find_era(&federation, &controls).await;
             } else if !federation.rely_on(&monitor.amendments().chain) {
                 continue;
             }
@@ -102,4 +103,18 @@ pub(super) fn keep_up<R>(
             controls.redial();
         }
     });
+}
+
+/// If the amendments have a later roster than this guardian's era, asks that roster for the eras.
+///
+/// Peers tell each other about eras, but those of another roster may not understand this guardian, or
+/// not be on its list. Without this it would need the reserve.
+async fn find_era(federation: &Federation, controls: &Controls) {
+    let amended = federation.after_chain(&federation.amendments());
+    if amended.roster_number() > federation.roster_number() {
+        let later = eras(&amended, &Proxy::default(), ASKING_GAP).await;
+        controls.eras.send_if_modified(|known| {
+            later.extends(known, federation).then(|| *known = later.clone()).is_some()
+        });
+    }
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs, path::PathBuf, process::ExitCode, time::Dur
 use anyhow::{Result, ensure};
 use clap::Args;
 use harbormint_audit::{Findings, Precision, Reckoning, audit};
-use harbormint_client::amendments::follow_invite;
+use harbormint_client::amendments::{follow_invite, follow_mint};
 use harbormint_protocol::{Federation, Invite};
 use harbormint_reserve::HttpReserve;
 use harbormint_transport::http::proxy::Proxy;
@@ -13,6 +13,8 @@ use harbormint_wallet::fetch_federation;
 use quick_xml::escape::escape;
 use serde::Serialize;
 use serde_json::json;
+
+use crate::operator::PATIENCE;
 
 /// Check that the reserve covers all that a mint owes. Anyone can.
 ///
@@ -80,8 +82,18 @@ impl Command {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let federation = fetch_federation(&invite, &Proxy::default(), timeout).await?;
             follow_invite(&federation, &invite, timeout).await;
-            let reserve = HttpReserve::new(&federation, None);
-            let findings = audit(&federation, &reserve, timeout, self.state.as_deref()).await?;
+            let signers = || (federation.guardians().to_vec(), federation.reserve_identity());
+            let findings = loop {
+                let (reserve, known) = (HttpReserve::new(&federation, None), signers());
+                let findings = audit(&federation, &reserve, timeout, self.state.as_deref()).await;
+                // What a later roster or reserve has signed meanwhile has looked forged.
+                if !findings.as_ref().is_ok_and(Findings::is_backed) {
+                    follow_mint(&federation, None, timeout.min(PATIENCE)).await;
+                }
+                if signers() == known {
+                    break findings?;
+                }
+            };
             ensure!(
                 findings.has_verdict(),
                 "the reserve runs from a copy of its folder, which may lack movements that no \

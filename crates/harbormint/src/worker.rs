@@ -1,6 +1,8 @@
 //! `harbormint worker`.
 
-use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, thread, time::Duration};
+use std::{
+    collections::BTreeMap, num::NonZeroUsize, path::PathBuf, sync::Arc, thread, time::Duration,
+};
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -50,10 +52,14 @@ impl Command {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(following);
         let roster = federation.guardians();
         let named = roster.iter().find(|it| it.name == self.guardian.trim());
-        let guardian = named.or_else(|| roster.get(self.guardian.trim().parse::<usize>().ok()?));
+        let numbers = federation.join_numbers();
+        let guardian = named.or_else(|| {
+            let number = self.guardian.trim().parse::<usize>().ok()?;
+            roster.get(numbers.iter().position(|it| *it == number)?)
+        });
         let guardian = guardian.with_context(|| {
-            let names: Vec<_> = roster.iter().map(|it| it.name.as_str()).collect();
-            format!("there is no guardian {:?}. From number 0 they are {names:?}", self.guardian)
+            let names = BTreeMap::from_iter(numbers.iter().zip(roster.iter().map(|it| &it.name)));
+            format!("there is no guardian {:?}. By their numbers they are {names:?}", self.guardian)
         })?;
         let address = self.address.clone().unwrap_or_else(|| guardian.client_address.clone());
         address::check(&address)?;

@@ -3,8 +3,8 @@
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use harbormint_protocol::{
-    Address, Amount, Change, Federation, GuardianCode, Invite, Line, Newcomer, NoteFee, Payout,
-    RotationTerms, Seating, WindDown,
+    Address, Amount, Change, Federation, Guardian, GuardianCode, GuardianId, Invite, Line,
+    Newcomer, NoteFee, Payout, RotationTerms, Seating, WindDown,
     limits::{GUARDIANS_MAX, GUARDIANS_MIN, NOTICE_S_MIN},
     parse_amount,
 };
@@ -91,7 +91,9 @@ impl Proposal {
     pub fn changes(self, federation: &Federation) -> Result<Vec<Change>> {
         let mut changes = Vec::new();
         if let Some((name, address)) = self.move_guardian.zip(self.address) {
-            changes.push(Change::MoveGuardian(seat_of(federation, &name)?, address.lines()?));
+            let seat = seat_of(federation, &name)?;
+            address.check_free(&roster_without(federation, Some(seat)))?;
+            changes.push(Change::MoveGuardian(seat, address.lines()?));
         }
         for (urls, change) in [
             (Vec::from_iter(self.reserve_url), Change::MoveReserve as fn(Line) -> Change),
@@ -154,8 +156,9 @@ fn seating(
         let name = parse_name(&code.name)?;
         let namesake = seat_of(federation, &name).ok();
         ensure!(namesake.is_none() || namesake == seat, "another guardian is called {name}");
-        let site = code.address.parse::<Site>()?.lines()?;
-        Ok(Newcomer { name: name.parse()?, identity: code.identity, site })
+        let site = code.address.parse::<Site>()?;
+        site.check_free(&roster_without(federation, seat))?;
+        Ok(Newcomer { name: name.parse()?, identity: code.identity, site: site.lines()? })
     };
     let (seating, misfit) = match (seat, code.map(newcomer).transpose()?) {
         (None, None) => return Ok(None),
@@ -181,6 +184,11 @@ fn seating(
     };
     ensure!(federation.could_seat(&seating), misfit);
     Ok(Some(seating))
+}
+
+fn roster_without(federation: &Federation, seat: Option<GuardianId>) -> Vec<Guardian> {
+    let all = federation.guardian_ids().zip(federation.roster());
+    all.filter(|(id, _)| Some(*id) != seat).map(|(_, it)| it).collect()
 }
 
 fn seconds(text: &str) -> Result<u32> {

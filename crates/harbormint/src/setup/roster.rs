@@ -22,10 +22,12 @@ pub fn from_codes(codes: &[GuardianCode]) -> Result<Vec<Guardian>> {
     let (mut guardians, mut names) = (Vec::new(), BTreeSet::new());
     for (number, GuardianCode { identity, name, address }) in (1..).zip(codes) {
         let read = || anyhow::Ok(address.parse::<Site>()?.guardian(&parse_name(name)?, *identity));
-        guardians.push(read().with_context(|| format!("cannot use code number {number}"))?);
+        let guardian = read().with_context(|| format!("cannot use code number {number}"))?;
         // A cheat is named, so it must not be able to borrow a name.
         let letters = name.to_lowercase().replace(|c: char| !c.is_alphanumeric(), "");
         ensure!(names.insert(letters), "two of the codes are for {name}");
+        address.parse::<Site>()?.check_free(&guardians)?;
+        guardians.push(guardian);
     }
     guardians.sort_by_key(|guardian| guardian.identity);
     Ok(guardians)
@@ -63,6 +65,24 @@ pub fn seat_of(federation: &Federation, name: &str) -> Result<GuardianId> {
 }
 
 impl Site {
+    /// Fails if one of `others` has one of its three ports. Only one of the two could run.
+    pub fn check_free<'a>(&self, others: impl IntoIterator<Item = &'a Guardian>) -> Result<()> {
+        let ports = |it: &Guardian| {
+            let pages = it.url.trim_start_matches("http://").trim_end_matches('/');
+            [&it.peer_address, &it.client_address, pages].map(str::to_lowercase)
+        };
+        let ours = ports(&self.guardian("", PublicKey([0; 32])));
+        for other in others {
+            if let Some(taken) = ports(other).iter().find(|it| ours.contains(it)) {
+                bail!(
+                    "{} listens at {taken}, and a guardian at {self} needs that port too",
+                    other.name
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Its three addresses, as an amendment has them.
     pub fn lines(&self) -> Result<harbormint_protocol::Site> {
         let Guardian { peer_address, client_address, url, .. } =
@@ -115,6 +135,18 @@ impl fmt::Display for Site {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_two_founders_share_a_port() {
+        let code = |(name, address): (&str, &str)| GuardianCode {
+            identity: PublicKey([1; 32]),
+            name: name.into(),
+            address: address.into(),
+        };
+        let are_taken = |second| from_codes(&[("a", "quay.org"), ("b", second)].map(code)).is_ok();
+        assert_eq!(["quay.org:7400", "QUAY.org:7402", "quay.org:7398"].map(are_taken), [false; 3]);
+        assert_eq!(["quay.org:7403", "quay.org:7397", "pier.org"].map(are_taken), [true; 3]);
+    }
 
     #[test]
     fn real_names_are_taken_and_those_that_steer_a_terminal_or_borrow_another_are_not() {

@@ -12,6 +12,7 @@ mod preload;
 mod replacements;
 mod reports;
 mod requests;
+mod rosters;
 mod rotations;
 mod routes;
 mod shop_server;

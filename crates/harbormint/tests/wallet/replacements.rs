@@ -14,16 +14,22 @@ use harbormint_wallet::{Network, Progress, Seed, Wallet};
 use super::{amendments::wait_for_link, *};
 
 /// A running `harbormint setup join`, or the guardian that it has become.
-struct Newcomer(Child);
+pub struct Newcomer(pub Child);
 
-impl Drop for Newcomer {
-    fn drop(&mut self) {
+impl Newcomer {
+    pub fn stop(&mut self) {
         _ = self.0.kill();
         _ = self.0.wait();
     }
 }
 
-fn guardian_in(local: &Local, (home, site): (&Path, usize), words: &[&str]) -> Newcomer {
+impl Drop for Newcomer {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+pub fn guardian_in(local: &Local, (home, site): (&Path, usize), words: &[&str]) -> Newcomer {
     fs::create_dir_all(home).unwrap();
     let log = fs::File::options().create(true).append(true).open(home.join("log")).unwrap();
     let mut command = Command::new(PROGRAM);
@@ -35,7 +41,7 @@ fn guardian_in(local: &Local, (home, site): (&Path, usize), words: &[&str]) -> N
 }
 
 /// Where the guardian with the ports of this `site` serves its pages.
-fn pages(local: &Local, site: usize) -> String {
+pub fn pages(local: &Local, site: usize) -> String {
     format!("http://{}", local.ports().guardian(GuardianId(site as u8))[2])
 }
 
@@ -189,19 +195,19 @@ fn all_guardians_are_replaced_in_turn_and_the_first_days_money_is_good() {
 }
 
 /// A mint whose guardians come and go, each with the ports and the run folder of a site of its own.
-struct Changing<'a> {
-    local: Local,
-    folder: &'a Path,
-    invite: String,
+pub struct Changing<'a> {
+    pub local: Local,
+    pub folder: &'a Path,
+    pub invite: String,
     /// Each guardian's name, key file and site, in the order in which they came.
-    roster: Vec<(String, PathBuf, usize)>,
-    newcomers: Vec<Newcomer>,
+    pub roster: Vec<(String, PathBuf, usize)>,
+    pub newcomers: Vec<Newcomer>,
     /// It has followed every amendment.
-    known: harbormint_protocol::Federation,
+    pub known: harbormint_protocol::Federation,
 }
 
 impl<'a> Changing<'a> {
-    fn found(folder: &'a Path) -> Self {
+    pub fn found(folder: &'a Path) -> Self {
         let local = federation(folder);
         let (known, gateway) = (local.federation().clone(), local.url(Node::Gateway(0)));
         let founders = local.guardians().zip(known.guardians()).enumerate();
@@ -213,7 +219,7 @@ impl<'a> Changing<'a> {
         Self { local, folder, invite: invite.to_string(), roster, newcomers: Vec::new(), known }
     }
 
-    fn change(&mut self, leaver: Option<usize>, has_newcomer: bool) {
+    pub fn change(&mut self, leaver: Option<usize>, has_newcomer: bool) {
         self.order(leaver, has_newcomer, "--notice=14days");
         self.wait(|it| matches!(it, Change::AnnounceKeyset(..)));
     }
@@ -248,7 +254,7 @@ impl<'a> Changing<'a> {
     }
 
     /// Follows the links up to the one that `is_last`, and waits until all guardians are ready.
-    fn wait(&mut self, is_last: impl Fn(&Change) -> bool) {
+    pub fn wait(&mut self, is_last: impl Fn(&Change) -> bool) {
         let gateway = self.local.url(Node::Gateway(0));
         for number in self.known.amendments().0.len() + 1.. {
             wait_for_link(&gateway, number as u64);
