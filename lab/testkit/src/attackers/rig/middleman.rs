@@ -25,6 +25,8 @@ struct Middleman {
     gang: Gang,
     keys: Arc<GuardianKeys>,
     federation: FederationId,
+    /// What statements are signed under. A guardian starts again when that changes.
+    domain: FederationId,
     private: SocketAddr,
     workers: watch::Receiver<WorkerList>,
 }
@@ -37,8 +39,9 @@ pub(super) async fn run<E: Runtime>(
     private: SocketAddr,
     workers: watch::Receiver<WorkerList>,
 ) {
-    let federation = gang.with(|cheat| cheat.federation.id());
-    let middleman = Middleman { gang, keys, federation, private, workers };
+    let (federation, domain) =
+        gang.with(|cheat| (cheat.federation.id(), cheat.federation.statement_domain()));
+    let middleman = Middleman { gang, keys, federation, domain, private, workers };
     loop {
         let Ok((_, sink, stream)) = listener.accept().await else {
             context.sleep(TICK).await;
@@ -157,7 +160,7 @@ impl Middleman {
     fn sign(&self, header: Header, mut statements: Vec<Statement>) -> Option<Bytes> {
         statements.truncate(BULLETIN_STATEMENTS_MAX);
         statements.first()?;
-        let bulletin = Bulletin::sign(&self.keys.identity, self.federation, header, statements);
+        let bulletin = Bulletin::sign(&self.keys.identity, self.domain, header, statements);
         Some(encode(&Reply::Bulletin(bulletin.into_bulletin())).into())
     }
 }
