@@ -16,6 +16,8 @@ By then the reserve names the later era, the founders move to it, and they wait 
 Now a gateway keeps its links while its receipt needs them and is not written off. It dials again, and shows the receipt with the links that seated its signers.
 A guardian follows those from a roster that it knows. As for any receipt, more than f of the signers must have seats in its own roster.
 
+`proof show` does the same for a member's receipt, with the links in the file `amendments` beside it. A separate test of the core found that gap too, also after a removal, which leaves no guardian with a later disk.
+
 The seatings follow a flag in a byte that was 0 or 1. Every stored receipt keeps its bytes, and a gateway sends the new form only in this case.
 
 The gateway notices within 2 s of the founders' opening. Until then a member who calls the guardians directly, or through a gateway with no such receipt, can spend a note again. So can any member after a lost *replacement*, which renumbers nobody.
@@ -41,4 +43,5 @@ A gateway could carry the eras, and hand them to the guardians as the newcomer d
 
 - `founders_images_wait_for_a_newcomer_that_runs_and_a_restart_takes_its_ledger`
 - `founders_images_halt_for_a_gateways_receipt_of_a_roster_that_they_have_never_heard_of`
+- `a_members_receipt_with_its_links_halts_founders_images`
 - `founders_images_that_have_opened_stop_once_the_newcomer_starts`, for the case that cannot be told

@@ -128,6 +128,8 @@ async fn follow_and_drop<F: Future<Output = Option<Vec<HeadReport>>>>(
         // The server could add lost links after the head, or leave out true ones before it.
         let nonce = Nonce(rand::random());
         let reports = reports(theirs.share(), nonce).await?;
+        // The guardians may have gone on by a link meanwhile.
+        follow_with(http, &theirs, url).await.ok()?;
         let chain = HeadReport::agreed(&reports, &theirs.amendments(), federation, nonce)?;
         let may_drop = spares_receipt(http, federation, &chain, url).await;
         (may_drop && is_unchanged()).then_some(chain)

@@ -9,7 +9,9 @@ use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use harbormint_client::amendments::follow;
 use harbormint_guardian::Misconduct;
-use harbormint_protocol::{Chain, Federation, Guardian, GuardianId, decode, encode};
+use harbormint_protocol::{
+    Chain, Federation, Guardian, GuardianId, Link, MintUpdate, decode, encode,
+};
 use harbormint_transport::http::proxy::Proxy;
 use reqwest::Url;
 use serde::Deserialize;
@@ -72,18 +74,13 @@ impl Command {
         match self {
             Self::Verify { file, federation, amendments } => {
                 let federation = read_federation(&federation)?;
-                let beside = Some(file.with_file_name(AMENDMENTS_FILE)).filter(|it| it.is_file());
-                if let Some(path) = amendments.or(beside) {
-                    let chain = decode::<Chain>(&files::read(&path)?);
-                    let chain =
-                        chain.with_context(|| format!("{} holds no amendments", path.display()))?;
-                    federation.follow(&chain.0);
-                }
+                federation.follow(&read_amendments(amendments, &file)?);
                 verify(&file, &federation)
             }
             Self::Fetch { url, federation, to } => fetch(&url, &read_federation(&federation)?, &to),
             Self::Show { file, federation } => {
-                show_receipt::run(&files::read(&file)?, read_federation(&federation)?)
+                let links = read_amendments(None, &file)?;
+                show_receipt::run(&files::read(&file)?, &links, read_federation(&federation)?)
             }
         }
     }
@@ -151,6 +148,17 @@ fn verdict(
     let title =
         if federation.find(&culprit.identity).is_some() { "Guardian" } else { "Former guardian" };
     format!("{title} {seat} ({}) {} [{}].", culprit.name, misconduct.deed(), misconduct.offence())
+}
+
+/// The links in the file that is `named`, or else in the one beside `proof`, if there is one.
+/// It may also hold a wallet's mint update.
+fn read_amendments(named: Option<PathBuf>, proof: &Path) -> Result<Vec<Link>> {
+    let beside = Some(proof.with_file_name(AMENDMENTS_FILE)).filter(|it| it.is_file());
+    let Some(path) = named.or(beside) else { return Ok(Vec::new()) };
+    let bytes = files::read(&path)?;
+    let as_text = || Some(str::from_utf8(&bytes).ok()?.trim().parse::<MintUpdate>().ok()?.0);
+    let links = decode::<Chain>(&bytes).ok().map(|it| it.0).or_else(as_text);
+    links.with_context(|| format!("{} holds no amendments", path.display()))
 }
 
 fn read_federation(path: &Path) -> Result<Federation> {

@@ -7,7 +7,7 @@ use harbormint_audit::hear_enough;
 use harbormint_client::{Config, Mint, Quorum};
 use harbormint_guardian::{Phase, Status};
 use harbormint_protocol::{
-    Federation, Guardian, Nonce, Receipt, Serial, ShownReceipt, Statement, decode,
+    Federation, Guardian, Link, Nonce, Receipt, Serial, ShownReceipt, Statement, decode,
 };
 use harbormint_runtime as runtime;
 use tokio::time::{sleep, timeout};
@@ -20,12 +20,24 @@ const RETRY_GAP: Duration = Duration::from_millis(200);
 const VERDICT_DELAY: Duration = Duration::from_secs(1);
 
 /// Fails unless t guardians have been shown the receipt, and serve from ledgers that reach its position.
-pub fn run(hex: &[u8], federation: Federation) -> Result<()> {
+///
+/// `links` may have seatings that the guardians have lost, and that lead to the receipt's signers.
+pub fn run(hex: &[u8], links: &[Link], federation: Federation) -> Result<()> {
     let receipt = hex::decode(hex.trim_ascii()).ok().and_then(|bytes| decode(&bytes).ok());
     let receipt: Receipt = receipt.context("the file holds no receipt in hex")?;
-    let (fact, shown) = (receipt.fact, ShownReceipt::from(receipt));
+    let (fact, mut shown) = (receipt.fact, ShownReceipt::from(receipt));
     let followed = follow_amendments(&federation, None);
-    ensure!(shown.was_signed(&federation), "this federation's guardians did not sign the receipt");
+    if !shown.was_signed(&federation) {
+        let known = federation.amendments();
+        let lost = links.iter().filter(|it| !known.passes(federation.id(), it.amendment.id()));
+        shown = shown.with_seatings(lost).context("too many changes of guardians are lost")?;
+    }
+    ensure!(
+        shown.was_signed(&federation),
+        "no roster that this mint knows of has signed the receipt. If the mint may have lost a change \
+         of guardians too, save the member's `harbormint wallet mint-update --after 0` as the file \
+         `amendments` beside the receipt"
+    );
     followed?;
     ensure!(
         shown.verify(&federation),

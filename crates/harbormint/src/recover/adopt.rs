@@ -50,7 +50,7 @@ pub async fn adopt(operator: &Signatory) -> Result<()> {
         ),
         Err(why) => bail!(why),
     };
-    fees::check_adoption(federation, operator.guardian, &findings).await?;
+    fees::check_adoption(federation, operator.guardian()?, &findings).await?;
     let (length, hash) = (adoption.head.length, adoption.head.hash);
     say(&format!("You approve the reserve's journal up to movement {length}, with hash {hash}."))?;
     let motion = Motion::Adopt(adoption);

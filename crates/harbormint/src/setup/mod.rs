@@ -188,6 +188,12 @@ fn invite(
     web_wallet: Option<String>,
 ) -> Result<String> {
     follow_amendments(federation, reserve_url)?;
+    if federation.amendments().gateways(&gateways).is_empty() && web_wallet.is_none() {
+        eprintln!(
+            "This invite names no gateway, so its wallets show their network addresses to all \
+             guardians. Add --gateway for each of the mint's."
+        );
+    }
     let invite = Invite::new(federation, gateways);
     let Some(url) = web_wallet else { return Ok(invite.to_string()) };
     checks::for_phones(federation, &invite.gateways, &url)?;

@@ -9,7 +9,7 @@ use axum::{
 };
 use harbormint_devnet::{http, poll};
 use harbormint_guardian::{Phase, Status};
-use harbormint_protocol::{Change, GuardianId, ShownReceipt, decode, encode};
+use harbormint_protocol::{Change, GuardianId, MintUpdate, ShownReceipt, decode, encode};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{
@@ -359,6 +359,61 @@ fn founders_images_halt_for_a_gateways_receipt_of_a_roster_that_they_have_never_
     until(|| mint.gateway_lacks(1));
     thief.succeeds("faucet 10");
     thief.succeeds("deposit 10");
+}
+
+#[test]
+fn a_members_receipt_with_its_links_halts_founders_images() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut mint = Changing::found(folder.path());
+    add_after_images(&mut mint);
+    open_images_alone(&mut mint);
+    let saved = decode::<ShownReceipt>(&fs::read(mint.receipt_file()).unwrap()).unwrap();
+    let file = folder.path().join("receipt.hex");
+    fs::write(&file, hex::encode(encode(&saved.receipt))).unwrap();
+    let show = || {
+        let mut command = Command::new(PROGRAM);
+        command.args(["proof", "show"]).arg(&file).arg("--federation");
+        String::from_utf8(command.arg(mint.local.layout().federation()).output().unwrap().stderr)
+    };
+    assert!(show().unwrap().contains("mint-update"));
+
+    let update = MintUpdate(mint.known.amendments().0.clone());
+    fs::write(folder.path().join("amendments"), format!("{update}\n")).unwrap();
+    until(|| {
+        let said = show().unwrap();
+        assert!(!said.contains("mint-update"), "{said}");
+        FOUNDERS.iter().all(|it| mint.has_halted(*it))
+    });
+}
+
+#[test]
+fn a_guardian_that_has_lost_its_era_file_starts_after_a_replacement() {
+    harbormint_known_bug::fails(1010, "for another federation", || {
+        let folder = tempfile::tempdir().unwrap();
+        let mut mint = Changing::found(folder.path());
+        mint.change(Some(0), true);
+        // The checkpoint of the next handover then needs the first newcomer's signature.
+        mint.stop(&[1]);
+        mint.change(Some(0), true);
+        mint.stop(&[0, 2]);
+        fs::remove_dir_all(mint.data(2).join("state")).unwrap();
+        mint.start(&[2]);
+        mint.local.wait_until_ready(node(2)).unwrap();
+    });
+}
+
+#[test]
+fn an_invite_with_no_gateway_says_so() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let warns = |options: &[&str]| {
+        let mut command = Command::new(PROGRAM);
+        command.args(["setup", "invite", "--federation"]).arg(local.layout().federation());
+        let output = command.args(options).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap().contains("names no gateway")
+    };
+    assert!(warns(&[]) && !warns(&["--gateway", &local.url(GATEWAY)]));
 }
 
 #[test]
