@@ -9,6 +9,7 @@ A mint had once added, removed or replaced a guardian. `recover seal` or `recove
 `restart` checked each of the reserve's links against the newest roster. A link is endorsed by the roster before it.
 
 `recover` also took its roster and its operator's number from the amendments, while the reserve's board goes by the era. The two differ between a seating and its handover, and when guardians have lost a seating that the reserve has.
+So a reserve that was lost in that moment could never be replaced, as a separate test of the core has shown.
 
 ## The fix
 

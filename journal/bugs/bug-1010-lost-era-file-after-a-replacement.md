@@ -1,8 +1,10 @@
-# Bug 1010: after a replacement, a guardian that has lost `state/` cannot start
+# Bug 1010: after a replacement, a guardian that had lost `state/` could not start
 
-**Open.** A separate test of the core found it on `8c260d9b`. The guardian ends at each start, and says that its checkpoint was written for another federation. An empty folder brings it back, and nothing is lost.
+**Mended.** A separate test of the core found it on `8c260d9b`. The guardian ended at each start, and said that its checkpoint was written for another federation.
 
-Without its era's file the guardian knows only the founders. `checkpoint::store::load` then meets a checkpoint that a newcomer has signed, before the guardian has asked anybody for the eras.
-It should take such a checkpoint for unknown, and first get the eras as a newcomer does. That has not been tried.
+Without its era's file the guardian knows only the founders. It met a checkpoint that a newcomer had signed before it had asked anybody for the eras.
 
-`a_guardian_that_has_lost_its_era_file_starts_after_a_replacement` is expected to fail.
+It now asks the reserve before it gives up on such a checkpoint. If the reserve shows a later era, the guardian saves that and starts again, as one that may have voted in it.
+While the reserve is down it still ends, and its log says that only the reserve can tell.
+
+`a_guardian_that_has_lost_its_era_file_starts_after_a_replacement` shows it.

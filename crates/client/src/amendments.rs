@@ -139,11 +139,13 @@ async fn follow_and_drop<F: Future<Output = Option<Vec<HeadReport>>>>(
     Ok(())
 }
 
-/// How many of our links the server at `url` has too.
+/// How many of our links the server at `url` has too. If it lacks the last, an earlier amendment that
+/// has been made again, with other endorsements, counts as lost too.
 async fn count_shared(http: &Client, ours: &Chain, url: &str) -> Option<usize> {
     for (index, link) in ours.0.iter().enumerate().rev() {
         let shown = get::<Link>(http, url, format!("amendments/{}", index + 1)).await.ok()?;
-        if shown.is_some_and(|it| it.amendment == link.amendment) {
+        let is_last = index + 1 == ours.0.len();
+        if shown.is_some_and(|it| it == *link || is_last && it.amendment == link.amendment) {
             return Some(index + 1);
         }
     }

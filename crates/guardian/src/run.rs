@@ -128,7 +128,7 @@ pub async fn run_on<E: Runtime>(
     let listener =
         listener.map_err(|error| Error::Listen(setup.listen_clients, error.to_string()))?;
 
-    let era_file = EraFile::open(&context, &quarantine, &federation, &run_file).await?;
+    let mut era_file = EraFile::open(&context, &quarantine, &federation, &run_file).await?;
 
     let (eras, answered_height) = (era_file.eras.clone(), era_file.answered_height);
     let seat = Arc::new(stage!(Seat { federation, keys, me, eras }));
@@ -179,7 +179,11 @@ pub async fn run_on<E: Runtime>(
     }));
 
     // Ordering.
-    let kept = store::load(&context, &quarantine, &federation).await?;
+    let kept = store::load(&context, &quarantine, &federation).await;
+    if let Err(Error::ForeignFile(_)) = kept {
+        era_file.seek_later(&context, &federation, &reserve).await?;
+    }
+    let kept = kept?;
     kept.iter().for_each(|kept| files.expect_whole(&kept.checkpoint.manifest));
     let newest = kept.back().map(|newest| newest.checkpoint.frontier.clone());
     let config = ordering::Config {

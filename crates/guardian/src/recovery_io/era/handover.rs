@@ -148,6 +148,32 @@ impl EraFile {
         Ok(Self { register, run_file: run_file.clone(), eras, answered_height })
     }
 
+    /// For a folder with a checkpoint that no known roster has signed: it may have lost this file.
+    ///
+    /// Ends with [`Error::Handover`] if the reserve shows a later era, and returns if it does not.
+    pub async fn seek_later(
+        &mut self,
+        context: &impl Runtime,
+        federation: &Federation,
+        reserve: &impl Board,
+    ) -> Result<(), Error> {
+        let Ok(Minutes { eras, .. }) = ask_reserve(context, reserve.minutes()).await else {
+            tracing::warn!(
+                "only the reserve can say whether a later roster has signed a checkpoint"
+            );
+            return Ok(());
+        };
+        let end = eras.restarts().find(|restart| restart.previous == self.eras.current());
+        let Some(end) = end.filter(|_| eras.extends(&self.eras, federation)) else { return Ok(()) };
+        // The folder has been in a later era, and may have voted there.
+        let handover = Some(Handover { height: end.height, is_new_voter: false });
+        self.register.set(context, Saved { eras, answered_height: 0, handover }).await?;
+        tracing::warn!(
+            "the data folder had lost its era, which the reserve has shown: starting again"
+        );
+        Err(Error::Handover)
+    }
+
     /// Ends with [`Error::Handover`] once the reserve, a peer or an operator has shown a later step.
     pub async fn follow<E: Runtime>(
         mut self,
