@@ -92,8 +92,8 @@ pub enum Action {
     /// Print the mint's new keys, for a payee who is offline and lacks them. Needs no network.
     MintUpdate {
         /// How many amendments the payee's wallet has already. It says so when it refuses a token.
-        #[arg(long, value_name = "N", default_value_t = 0)]
-        after: usize,
+        #[arg(long, value_name = "N")]
+        after: Option<usize>,
     },
     /// Print a token that only one payee can spend, and can accept offline. It cannot be taken back.
     Lock {
@@ -292,10 +292,15 @@ impl Action {
         })
     }
 
+    /// Whether it is one payment with a key, and so may be the repeat of one that is made.
+    pub fn has_key(&self) -> bool {
+        matches!(self, Self::CashOut(CashOut { key: Some(_), .. }))
+            || !matches!(self.keyed(), Ok(None))
+    }
+
     /// Whether it counts on the wallet's memory of what is paid, which a copy may lack.
     pub fn relies_on_keys(&self) -> bool {
-        matches!(self, Self::PayMany(_) | Self::CashOut(CashOut { key: Some(_), .. }))
-            || !matches!(self.keyed(), Ok(None))
+        matches!(self, Self::PayMany(_)) || self.has_key()
     }
 
     /// The amount that it names, or zero.

@@ -12,6 +12,7 @@ mod bad_input;
 mod bank;
 mod bank_files;
 mod bursts;
+mod cash_outs;
 mod certificates;
 mod copies;
 mod crashes;
