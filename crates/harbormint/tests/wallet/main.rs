@@ -14,6 +14,7 @@ mod repeats;
 mod replacements;
 mod reports;
 mod requests;
+mod rosters;
 mod rotations;
 mod routes;
 mod shop_server;
