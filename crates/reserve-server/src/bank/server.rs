@@ -62,8 +62,11 @@ async fn bank(
 }
 
 fn only_reads(order: &Order) -> bool {
-    use Order::{Lines, ListTellers, Review, StandingBefore};
-    matches!(order, Review { .. } | StandingBefore { .. } | Lines { .. } | ListTellers)
+    use Order::{Account, Known, Lines, ListTellers, Review, StandingBefore};
+    matches!(
+        order,
+        Account | Known(_) | Lines { .. } | ListTellers | Review | StandingBefore { .. }
+    )
 }
 
 async fn enrol(
