@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use harbormint_protocol::PaymentRequest;
 use harbormint_wallet::{self as wallet, ShopRefusal};
 use tokio::{
-    sync::{Semaphore, oneshot},
+    sync::Semaphore,
     task::JoinHandle,
     time::{Instant, sleep},
 };
@@ -14,10 +13,12 @@ use tracing::warn;
 use crate::{
     delivery::Delivery,
     error::Error,
-    limits::{BATCH_SPACING, BATCH_TOKENS_MAX, BATCHES_AT_ONCE_MAX, RETRY_DELAY},
-    orders::{self, Payment},
-    shop::{Queue, Shop},
+    limits::{BATCH_SPACING, BATCH_TOKENS_MAX, BATCHES_AT_ONCE_MAX, MINT_TIMEOUT, UPKEEP_INTERVAL},
+    orders, recall,
+    shop::{Paid, Queue, Shop, Stage, insist},
 };
+
+const WAITING: &str = "payments are waiting";
 
 impl Shop {
     /// Cashes and sweeps a payment whose order is pending, or which is in the ledger already.
@@ -38,17 +39,21 @@ impl Shop {
 }
 
 async fn take(shop: &Arc<Shop>, delivery: Arc<Delivery>) -> Result<Option<ShopRefusal>, Error> {
+    shop.wait_for(Stage::Asking).await;
     let turn = shop.cashier.cashings.acquire().await;
-    let cashed = insist(|| shop.wallet.cash(&shop.network, &delivery.tender)).await;
+    let cash = || async { shop.wallet.cash(&shop.network(), &delivery.tender).await };
+    let cashed = insist(WAITING, cash).await;
     drop(turn);
     let (payment, refusal) = match cashed {
         Ok(takings) => {
-            let (answer, answered) = oneshot::channel();
-            shop.cashier.sweeps.send((takings, answer)).or(Err(Error::Stopping))?;
-            let operation = answered.await.or(Err(Error::Stopping))?;
-            (Some(Payment { token_id: Some(delivery.tender.token_id()), operation }), None)
+            let (token_id, operation) = (delivery.tender.token_id(), shop.sweep(takings).await);
+            let amount = Some(delivery.tender.amount());
+            (Some(Paid { amount, token_id: Some(token_id), operation }), None)
         }
-        Err(ShopRefusal::Late) => (Some(Payment::BY_A_COPY), Some(ShopRefusal::Late)),
+        Err(ShopRefusal::Late) => {
+            let payee = [delivery.request.terms().payee];
+            (insist(WAITING, || recall::find(shop, &payee)).await[0], Some(ShopRefusal::Late))
+        }
         Err(refusal) => (None, Some(refusal)),
     };
     let recorded = shop.with_books(move |shop, books| {
@@ -61,6 +66,7 @@ async fn take(shop: &Arc<Shop>, delivery: Arc<Delivery>) -> Result<Option<ShopRe
 /// A payment is swept at once while the shop is quiet. Once it is busy, those that wait share a request.
 pub async fn sweep(shop: Arc<Shop>, Queue(mut queue): Queue) -> Result<(), Error> {
     let slots = Arc::new(Semaphore::new(BATCHES_AT_ONCE_MAX));
+    shop.wait_for(Stage::Asking).await;
     loop {
         let (slot, shop, mut batch) =
             (slots.clone().acquire_owned().await, shop.clone(), Vec::new());
@@ -69,38 +75,41 @@ pub async fn sweep(shop: Arc<Shop>, Queue(mut queue): Queue) -> Result<(), Error
         }
         tokio::spawn(async move {
             let (takings, answers): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-            let takers = insist(|| shop.wallet.sweep(&shop.network, &takings)).await;
+            let sweep = || async {
+                shop.keep_amendments()?;
+                let takers = shop.wallet.sweep(&shop.network(), &takings).await?;
+                shop.keep_amendments().map(|()| takers)
+            };
+            let takers = insist(WAITING, sweep).await;
             answers.into_iter().zip(takers).for_each(|(answer, taker)| _ = answer.send(taker));
             drop(slot);
             // If this fails, the first token in that page files its pointer.
-            let _ = shop.wallet.point_ahead(&shop.network).await;
+            let _ = shop.wallet.point_ahead(&shop.network()).await;
         });
         sleep(BATCH_SPACING).await;
     }
 }
 
-/// Records which of the orders that were `open` at the start are paid. The books may be a copy
-/// without knowing it, and a payer who has had its answer does not come back.
-pub async fn find_payments(shop: Arc<Shop>, open: Vec<String>) -> Result<(), Error> {
-    for texts in open.chunks(BATCH_TOKENS_MAX) {
-        let requests: Vec<PaymentRequest> = texts.iter().flat_map(|it| it.parse()).collect();
-        let are_paid = insist(|| shop.wallet.are_paid(&shop.network, &requests)).await;
-        let recorded = shop.with_books(move |shop, books| {
-            let mut paid = requests.iter().zip(are_paid).filter(|(_, is_paid)| *is_paid);
-            paid.try_for_each(|(it, _)| orders::record_payment(shop, books, it, Payment::BY_A_COPY))
-        });
-        recorded.await?;
+/// Takes up the request and the token of each order that was pending at the start.
+pub async fn take_up(shop: &Arc<Shop>, mut pending: Vec<(String, String)>) -> Result<(), Error> {
+    for round in 0.. {
+        let mut waiting = Vec::new();
+        for (request, token) in pending {
+            match Delivery::read(shop, &request, &token) {
+                Ok(delivery) => drop(shop.take(delivery.into())),
+                // The shop may have stopped between learning the token's keyset and saving that.
+                Err(wallet::Error::UnknownKeyset(_)) => waiting.push((request, token)),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        if waiting.is_empty() {
+            break;
+        } else if round > 0 {
+            warn!("pending orders are waiting for the mint's new keys");
+            sleep(UPKEEP_INTERVAL).await;
+        }
+        shop.network().follow_amendments(MINT_TIMEOUT).await;
+        pending = waiting;
     }
     Ok(())
-}
-
-/// Repeats a call of the wallet until it succeeds.
-async fn insist<T, F: Future<Output = Result<T, wallet::Error>>>(call: impl Fn() -> F) -> T {
-    loop {
-        match call().await {
-            Ok(done) => return done,
-            Err(error) => warn!(%error, "payments are waiting"),
-        }
-        sleep(RETRY_DELAY).await;
-    }
 }

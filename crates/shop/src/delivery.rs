@@ -1,6 +1,6 @@
 //! Answering a payer who posts a cheque or a token. `docs/payments.md` has the table that this follows.
 
-use std::{cmp::Ordering, slice, sync::Arc};
+use std::{cmp::Ordering, sync::Arc};
 
 use futures::FutureExt;
 use harbormint_protocol::{Cheque, PaymentRequest};
@@ -17,7 +17,8 @@ use crate::{
     codes,
     error::Error,
     limits::{PATIENCE, RETRY_DELAY},
-    orders::{self, Payment, Status},
+    orders::{self, Status},
+    recall,
     shop::Shop,
 };
 
@@ -95,9 +96,11 @@ async fn learn_keysets(shop: &Shop, request: &PaymentRequest) -> bool {
     // Anyone can name a keyset, so the mint is asked about one at most once a second.
     let Ok(turn) = shop.learning.clone().try_lock_owned() else { return false };
     tokio::spawn(sleep(RETRY_DELAY).map(|()| drop(turn)));
+    let (network, payee) = (shop.network(), [request.terms().payee]);
     // A route that shows a record must show its keyset too.
-    let asked = timeout(PATIENCE, shop.wallet.are_paid(&shop.network, slice::from_ref(request)));
-    matches!(tokio::join!(shop.network.follow_amendments(PATIENCE), asked), (_, Ok(Ok(_))))
+    let asked = timeout(PATIENCE, shop.wallet.find_sales(&network, &payee));
+    matches!(tokio::join!(network.follow_amendments(PATIENCE), asked), (_, Ok(Ok(_))))
+        && shop.keep_amendments().is_ok()
 }
 
 async fn settle(shop: Arc<Shop>, delivery: Arc<Delivery>) -> Result<Verdict, Error> {
@@ -114,14 +117,18 @@ async fn settle(shop: Arc<Shop>, delivery: Arc<Delivery>) -> Result<Verdict, Err
     if is_late {
         let asked = async {
             let _turn = shop.look_ups.acquire().await;
-            shop.wallet.paid_by(&shop.network, &delivery.tender).await
+            let by = shop.wallet.paid_by(&shop.network(), &delivery.tender).await?;
+            let payee = [delivery.request.terms().payee];
+            let paid =
+                if by == PaidBy::Another { recall::find(&shop, &payee).await?[0] } else { None };
+            Ok::<_, wallet::Error>((by, paid))
         };
         match timeout_at(deadline, asked).await {
-            Ok(Ok(PaidBy::This)) => {}
-            Ok(Ok(PaidBy::Nothing)) => return Ok(Verdict::Refused(ShopRefusal::Late)),
-            Ok(Ok(PaidBy::Another)) => {
+            Ok(Ok((PaidBy::This, _))) => {}
+            Ok(Ok((_, None))) => return Ok(Verdict::Refused(ShopRefusal::Late)),
+            Ok(Ok((_, Some(paid)))) => {
                 let recorded = shop.with_books(move |shop, books| {
-                    orders::record_payment(shop, books, &delivery.request, Payment::BY_A_COPY)
+                    orders::record_payment(shop, books, &delivery.request, paid)
                 });
                 return recorded.await.map(|()| Verdict::Refused(ShopRefusal::Late));
             }
@@ -155,7 +162,7 @@ impl Delivery {
         let refused = |why| Judgement::Final(Verdict::Refused(why));
         let (terms, token_id) = (self.request.terms(), self.tender.token_id());
         let order = match orders::get(shop, books, &terms.id) {
-            Ok(order) if order.request == self.request.to_string() => order,
+            Ok(order) if order.is_asked_by(&self.request) => order,
             Err(Error::NotFound(_)) if codes::takes(books, &self.request)? => {
                 if let Some(why) = self.misfit() {
                     return Ok(refused(why));
@@ -173,6 +180,8 @@ impl Delivery {
             Status::Paid if order.token_id.is_some() => refused(ShopRefusal::Late),
             Status::Pending => Judgement::Final(Verdict::Pending),
             Status::Paid | Status::Expired | Status::Cancelled => Judgement::Late,
+            // Its expiry is not written down until the shop has asked the ledger.
+            Status::Open if order.expires <= wallet::now_s() => Judgement::Late,
             Status::Open => match self.misfit() {
                 Some(why) => refused(why),
                 None => {

@@ -34,11 +34,17 @@ pub enum Error {
     Storage(#[from] rusqlite::Error),
     #[error("the shop is stopping")]
     Stopping,
+    #[error("the shop must ask the mint first, and has no answer yet. Try again later")]
+    NotYetKnown,
 }
 
-impl IntoResponse for Error {
-    fn into_response(self) -> Response {
-        let (status, code) = match &self {
+impl Error {
+    pub fn code(&self) -> u16 {
+        self.numbers().1
+    }
+
+    fn numbers(&self) -> (StatusCode, u16) {
+        match self {
             Self::BadCall(_) => (StatusCode::BAD_REQUEST, 750),
             Self::NoKey => (StatusCode::UNAUTHORIZED, 751),
             Self::TillKey => (StatusCode::FORBIDDEN, 751),
@@ -51,8 +57,15 @@ impl IntoResponse for Error {
             | Self::Wallet(harbormint_wallet::Error::Storage(_)) => {
                 (StatusCode::SERVICE_UNAVAILABLE, 756)
             }
+            Self::NotYetKnown => (StatusCode::SERVICE_UNAVAILABLE, 757),
             Self::Wallet(error) => (StatusCode::BAD_REQUEST, error.code()),
-        };
+        }
+    }
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let (status, code) = self.numbers();
         let error = json!({ "code": code, "message": self.to_string() });
         (status, Json(json!({ "error": error }))).into_response()
     }

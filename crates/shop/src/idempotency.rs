@@ -12,6 +12,7 @@ use crate::{
 };
 
 /// The header, if the call has one.
+#[derive(Clone)]
 pub struct IdempotencyKey(Option<String>);
 
 impl IdempotencyKey {
@@ -32,8 +33,19 @@ impl IdempotencyKey {
     /// The ledger takes one payment for each id, so even a shop that has forgotten the call does not repeat it.
     pub fn payment_id(&self, prefix: &str) -> Result<String, Error> {
         let why = "this call pays money, so it needs an Idempotency-Key header";
-        let key = self.0.as_ref().ok_or(Error::BadCall(why.into()))?;
-        Ok(id_from(prefix, key))
+        self.id(prefix).ok_or(Error::BadCall(why.into()))
+    }
+
+    /// The id of what a call makes, which is the same in any copy of the shop.
+    pub fn id(&self, prefix: &str) -> Option<String> {
+        self.0.as_ref().map(|key| id_from(prefix, key))
+    }
+
+    /// Whether the books have an earlier call with this key.
+    pub fn is_used(&self, books: &Connection) -> Result<bool, Error> {
+        Ok(books
+            .prepare_cached("SELECT 1 FROM idempotency_keys WHERE key = ?")?
+            .exists([&self.0])?)
     }
 
     /// Returns the id that `make` returned when the key was first used, if that was for the same `call`.

@@ -10,8 +10,13 @@
 //! Each start repeats step 2 for whatever is pending, and the key makes the wallet give the same
 //! answer. So the process may be killed at any moment.
 //!
-//! Whether an order is paid does not rest on the books, which may be a copy: the ledger accepts one
-//! payment under the tag of the order's request.
+//! The books may be a backup, so they only remember, and the ledger decides:
+//!
+//! | It takes one | under a tag that follows from | See |
+//! |---|---|---|
+//! | payment for each order | the order's id | `recall.rs` |
+//! | payment or failure for each refund or payout | its `Idempotency-Key` | `treasurer.rs` |
+//! | list of each order's refunds | the order's id | `refunds.rs` |
 
 mod api_keys;
 mod books;
@@ -28,6 +33,8 @@ mod limits;
 mod metrics;
 mod orders;
 mod page;
+mod recall;
+mod refunds;
 mod routes;
 mod sales;
 mod server;

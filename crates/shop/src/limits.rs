@@ -20,7 +20,8 @@ pub const ORDER_LIFE_S: u64 = 900;
 /// The longest that a caller may ask to wait for an order.
 pub const WAIT_S_MAX: u64 = 60;
 
-/// How long a delivery, refund or payout waits for the mint before it is answered with `pending`.
+/// How long a delivery, refund or payout waits for the mint before it is answered with `pending`,
+/// and any other call before it is told to try later.
 pub const PATIENCE: Duration = Duration::from_secs(10);
 
 /// How long the wallet waits for each of the mint's answers before it asks again.
@@ -37,6 +38,9 @@ pub const CASHINGS_AT_ONCE_MAX: usize = 1_024;
 
 /// Questions whether a payment that the books would refuse is in the ledger. Anyone can cause one.
 pub const LOOK_UPS_AT_ONCE_MAX: usize = 16;
+
+/// Calls that ask the ledger about orders which are new to the books. Each takes all that have waited.
+pub const RECALLS_AT_ONCE_MAX: usize = 4;
 
 /// Payments that are swept together, and so share its 13 syncs. A slower disk makes
 /// batches larger, and lowers the rate only once they are full.
@@ -59,7 +63,7 @@ pub const PAGE_ROWS_MAX: u32 = 1_000;
 /// Printed codes that are in use.
 pub const CODES_MAX: usize = 1_000;
 
-/// How far back a till's key sees the sales: through yesterday, however long the clocks have made it.
+/// How far back a till's key sees an order: through yesterday in any zone, however long the clocks have made it.
 pub const TILL_MEMORY_S: u64 = 49 * 3_600;
 
 /// An idempotency key.

@@ -6,8 +6,9 @@
 //!
 //! A token makes an open order pending, and only the wallet's word on that token moves it on.
 //! An order of any status becomes paid if the ledger shows that a copy of the shop has taken its payment.
+//! Its id fixes the tag of that payment, so the books need not even have the order.
 
-use harbormint_protocol::{Amount, Digest, PaymentRequest, PaymentTerms, parse_amount};
+use harbormint_protocol::{Amount, Digest, Payee, PaymentRequest, PaymentTerms, parse_amount};
 use harbormint_wallet::{self as wallet, now_s};
 use rusqlite::{Connection, Params, Row};
 use serde::{Deserialize, Serialize};
@@ -20,8 +21,11 @@ use crate::{
     events,
     idempotency::IdempotencyKey,
     limits::ORDER_LIFE_S,
-    shop::Shop,
+    shop::{Paid, Shop, Stage},
 };
+
+/// The expiry of an order that the shop knows only from the ledger.
+const RECOVERED: u64 = 0;
 
 /// An order, as the API shows it.
 #[derive(Serialize)]
@@ -36,7 +40,7 @@ pub struct Order {
     pub expires: u64,
     pub request: String,
     pub link: Option<String>,
-    paid_at: Option<u64>,
+    pub paid_at: Option<u64>,
     operation: Option<u64>,
     pub refunded: Amount,
     #[serde(skip)]
@@ -51,19 +55,6 @@ pub enum Status {
     Paid,
     Expired,
     Cancelled,
-}
-
-/// What the books know of an order's payment.
-#[derive(Clone, Copy)]
-pub struct Payment {
-    pub token_id: Option<Digest>,
-    /// The one in this wallet's history that has swept it.
-    pub operation: Option<u64>,
-}
-
-impl Payment {
-    /// The ledger has a payment, and its payer has not shown this shop which.
-    pub const BY_A_COPY: Self = Self { token_id: None, operation: None };
 }
 
 /// What a caller says to make one.
@@ -81,20 +72,23 @@ pub struct NewOrder {
 pub struct Draft {
     call: Value,
     terms: wallet::Order,
+    /// Whether the caller's `id` or key has fixed the id, so that a copy of the shop may have had this call.
+    is_named: bool,
     /// A failure counts only for a new order: the mint's fee may have risen since the first call.
     request: Result<PaymentRequest, wallet::Error>,
 }
 
 impl NewOrder {
     /// Does all that needs no books.
-    pub fn draft(self, shop: &Shop) -> Result<Draft, Error> {
+    pub fn draft(self, shop: &Shop, key: &IdempotencyKey) -> Result<Draft, Error> {
         let unit = shop.wallet.federation().charter().unit.as_ref();
         let amount = match (self.amount, &self.price) {
             (Some(amount), None) => amount,
             (None, Some(price)) => parse_amount(price, unit).map_err(wallet::Error::from)?,
             _ => return Err(Error::BadCall("give either `amount` or `price`".into())),
         };
-        let id = self.id.clone().unwrap_or_else(|| new_id("ord"));
+        let named = self.id.clone().or_else(|| key.id("ord"));
+        let (is_named, id) = (named.is_some(), named.unwrap_or_else(|| new_id("ord")));
         if ["", ".", ".."].contains(&id.as_str()) {
             return Err(Error::BadCall("an `id` must be fit to stand in a URL's path".into()));
         }
@@ -107,7 +101,33 @@ impl NewOrder {
             call: json!(["order", amount, self.id, terms.memo, self.expires_in]),
             request: shop.request(terms.clone()),
             terms,
+            is_named,
         })
+    }
+}
+
+impl Draft {
+    /// The address to ask the ledger about before the order is made, unless it repeats one or cannot be made.
+    pub fn new_payee(
+        &self,
+        books: &Connection,
+        key: &IdempotencyKey,
+    ) -> Result<Option<Payee>, Error> {
+        let is_new = self.is_named
+            && !key.is_used(books)?
+            && !books
+                .prepare_cached("SELECT 1 FROM orders WHERE id = ?")?
+                .exists([&self.terms.id])?;
+        Ok(self.request.as_ref().ok().filter(|_| is_new).map(|it| it.terms().payee))
+    }
+}
+
+impl Order {
+    /// Whether `request` is this order's. Each copy of the shop that has made the order has given it another expiry.
+    pub fn is_asked_by(&self, request: &PaymentRequest) -> bool {
+        let PaymentTerms { payee, amount, .. } = *request.terms();
+        self.request == request.to_string()
+            || self.amount == amount && payee_of(&self.request) == Some(payee)
     }
 }
 
@@ -128,20 +148,45 @@ pub fn code_of(id: &str) -> Option<&str> {
     id.split_once('.').map(|it| it.0).filter(|it| it.starts_with("code_") && it.len() == 29)
 }
 
-/// The same `id` or `key` gives the same order.
+/// The same `id` or `key` gives the same order. `paid` is what the ledger has under [`Draft::new_payee`].
 pub fn create(
     shop: &Shop,
     books: &Connection,
     key: IdempotencyKey,
-    Draft { call, terms, request }: Draft,
+    (Draft { call, terms, request, .. }, paid): (Draft, Option<Paid>),
 ) -> Result<Order, Error> {
     let id = key.once(books, &call, || match get(shop, books, &terms.id) {
+        Ok(first) if first.amount == terms.amount && first.expires == RECOVERED => {
+            let query = "UPDATE orders SET memo = ?, expires = ?, request = ? WHERE id = ?";
+            let request = request.map_or(first.request, |it| it.to_string());
+            write(books, query, (terms.memo, terms.expires, request, &first.id)).map(|_| first.id)
+        }
         Ok(first) if first.amount == terms.amount && first.memo == terms.memo => Ok(first.id),
         Ok(_) => Err(Error::Reused("id")),
-        Err(Error::NotFound(_)) => insert(books, &request?).map(|()| terms.id),
+        Err(Error::NotFound(_)) => match paid {
+            None => insert(books, &request?).map(|()| terms.id),
+            Some(Paid { amount: Some(amount), .. }) if amount != terms.amount => {
+                Err(Error::Reused("id"))
+            }
+            Some(paid) => record_payment(shop, books, &request?, paid).map(|()| terms.id),
+        },
         Err(error) => Err(error),
     })?;
     get(shop, books, &id)
+}
+
+/// Writes down an order of which the ledger shows only the `amount`. Repeating its call adds the rest.
+pub fn recover(
+    shop: &Shop,
+    books: &Connection,
+    id: &str,
+    amount: Amount,
+    paid: Paid,
+) -> Result<Order, Error> {
+    let terms =
+        wallet::Order { amount, id: id.into(), memo: String::new(), expires: Some(RECOVERED) };
+    record_payment(shop, books, &shop.request(terms)?, paid)?;
+    get(shop, books, id)
 }
 
 pub fn get(shop: &Shop, books: &Connection, id: &str) -> Result<Order, Error> {
@@ -190,30 +235,40 @@ pub fn end_payment(
         Some(_) => "DELETE FROM orders",
         None => "UPDATE orders SET state = 'open', token_id = NULL, token = NULL",
     };
-    let query =
-        format!("{change} WHERE id = ? AND request = ? AND token_id = ? AND state = 'pending'");
-    write(books, &query, (&request.terms().id, request.to_string(), token_id.0))?;
+    let PaymentTerms { id, .. } = request.terms();
+    let is_its_order = match get(shop, books, id) {
+        Err(Error::NotFound(_)) => false,
+        found => found?.is_asked_by(request),
+    };
+    if is_its_order {
+        let query = format!("{change} WHERE id = ? AND token_id = ? AND state = 'pending'");
+        write(books, &query, (id, token_id.0))?;
+    }
     shop.changes.announce(&request.terms().id);
     Ok(())
 }
 
-/// Records that the ledger has a `payment` of `request`, and announces that once.
+/// Records that the ledger has a payment of `request`, and announces that once.
 ///
 /// Books from a backup may lack the order.
 pub fn record_payment(
     shop: &Shop,
     books: &Connection,
     request: &PaymentRequest,
-    Payment { token_id, operation }: Payment,
+    Paid { amount: paid, token_id, operation }: Paid,
 ) -> Result<(), Error> {
-    let (PaymentTerms { id, amount, .. }, text) = (request.terms(), request.to_string());
+    let PaymentTerms { id, amount, payee, .. } = request.terms();
+    if let Some(paid) = paid.filter(|it| it != amount) {
+        warn!(id, %amount, %paid, "an order with this id and another amount was paid");
+        return Ok(());
+    }
     let token_id = token_id.map(|it| it.0);
     let order = match get(shop, books, id) {
         Err(Error::NotFound(_)) => insert(books, request).and_then(|()| get(shop, books, id))?,
         found => found?,
     };
     match order.status {
-        _ if order.request != text => {
+        _ if !order.is_asked_by(request) => {
             warn!(id, %amount, "an earlier order with this id was paid, and the books have lost it");
         }
         // The cashier will find the same in the ledger.
@@ -225,18 +280,42 @@ pub fn record_payment(
         }
         Status::Open | Status::Expired | Status::Cancelled => {
             let query = "UPDATE orders SET state = 'paid', paid = ?, token_id = ?, operation = ? WHERE id = ?";
-            write(books, query, (now_s(), token_id, operation, id))?;
+            // A payment that the wallet has swept long ago belongs to that day.
+            let sweep =
+                operation.filter(|_| token_id.is_none()).map(|it| shop.wallet.operation(it));
+            let paid_at = sweep.transpose()?.flatten().map_or_else(now_s, |it| it.began_at_s);
+            write(books, query, (paid_at, token_id, operation, id))?;
             shop.changes.announce(id);
             let data = json!({ "order": get(shop, books, id)? });
-            events::add(shop, books, ("order.paid", &text), &data)?;
+            // Every copy of the shop gives the event one id. Release 0.5 took it from the request.
+            let is_fixed = *payee == shop.wallet.order_payee(id);
+            let about = if is_fixed { payee.to_string() } else { request.to_string() };
+            events::add(shop, books, ("order.paid", &about), &data)?;
         }
     }
     Ok(())
 }
 
 /// The request of each order that nobody has been told the end of.
-pub fn open(books: &Connection) -> Result<Vec<String>, Error> {
-    read(books, "SELECT request FROM orders WHERE state = 'open'", (), |row| row.get(0))
+pub fn open(books: &Connection) -> Result<Vec<PaymentRequest>, Error> {
+    let query = "SELECT request FROM orders WHERE state = 'open'";
+    let texts: Vec<String> = read(books, query, (), |row| row.get(0))?;
+    Ok(texts.iter().flat_map(|it| it.parse()).collect())
+}
+
+/// After a restore the wallet may have another history, so this finds each order's sweep in that.
+pub fn find_sweeps(shop: &Shop, books: &Connection) -> Result<(), Error> {
+    let query = "SELECT id, request FROM orders WHERE operation IS NOT NULL";
+    for row in read(books, query, (), |row| row.try_into())? {
+        let (id, request): (String, String) = row;
+        let sweep = payee_of(&request).map(|it| shop.wallet.sweep_of(&it)).transpose()?;
+        write(books, "UPDATE orders SET operation = ? WHERE id = ?", (sweep.flatten(), id))?;
+    }
+    Ok(())
+}
+
+pub fn payee_of(request: &str) -> Option<Payee> {
+    Some(request.parse::<PaymentRequest>().ok()?.terms().payee)
 }
 
 /// The request and the token of each pending order.
@@ -262,7 +341,9 @@ fn select(
     // Whoever hears of an expiry may release the goods, so it must outlast a clock that is put back.
     let expiry = "UPDATE orders INDEXED BY open_orders SET state = 'expired'
         WHERE state = 'open' AND expires <= ?";
-    write(books, expiry, [now_s()])?;
+    if shop.has_reached(Stage::Current) {
+        write(books, expiry, [now_s()])?;
+    }
     let query = format!(
         "SELECT id, number, state, amount, memo, created, expires, request, paid, operation, token_id, (
             SELECT coalesce(sum(iif(status IN ('pending', 'unknown'), transfers.amount, transfers.paid)), 0)
@@ -293,7 +374,8 @@ fn select(
             paid_at: row.get(8)?,
             operation: row.get(9)?,
             token_id: row.get::<_, Option<_>>(10)?.map(Digest),
-            refunded: Amount(row.get(11)?),
+            // A pending refund that does not fit has yet to hear so from the ledger.
+            refunded: amount.min(Amount(row.get(11)?)),
         })
     })
 }

@@ -35,8 +35,9 @@ use crate::{
     limits::{BODY_BYTES_MAX, PATIENCE, TILL_MEMORY_S, WAIT_S_MAX},
     orders::{self, NewOrder, Order, Status},
     page::Page,
+    recall,
     sales::{self, Days, Sale},
-    shop::Shop,
+    shop::{Shop, Stage},
     till,
     transfers::{self, Transfer},
 };
@@ -149,23 +150,51 @@ async fn mint(State(shop): Shared) -> Json<Value> {
 }
 
 async fn balance(State(shop): Shared) -> Answer {
+    shop.reach(Stage::Current).await?;
     let held = spawn_blocking(move || shop.wallet.balance()).await.or(Err(Error::Stopping))??;
     let mut json = json!({ "spendable": held.spendable, "pending": held.pending, "unconfirmed": held.unconfirmed });
     quote_large_numbers(&mut json);
     Ok(Json(json))
 }
 
-async fn create_order(State(shop): Shared, headers: HeaderMap, body: Body) -> Answer<Order> {
+async fn create_order(
+    State(shop): Shared,
+    Extension(role): Extension<Role>,
+    headers: HeaderMap,
+    body: Body,
+) -> Answer<Order> {
     let (key, asked): (_, NewOrder) = (IdempotencyKey::of(&headers)?, read_json(body).await?);
-    let draft = asked.draft(&shop)?;
-    shop.with_books(|shop, books| orders::create(shop, books, key, draft)).await.map(Json)
+    let (draft, once) = (asked.draft(&shop, &key)?, key.clone());
+    let (payee, draft) =
+        shop.books.run(move |books| Ok((draft.new_payee(books, &once)?, draft))).await?;
+    let paid = match payee {
+        Some(payee) => recall::payment(&shop, payee).await?,
+        None => None,
+    };
+    let made = shop.with_books(move |shop, books| orders::create(shop, books, key, (draft, paid)));
+    let made = made.await?;
+    let is_known = payee.is_some() || shop.has_reached(Stage::Current);
+    let order = if is_known { made } else { recall::order(&shop, &made.id).await? };
+    shown_to(role, order).map(Json)
 }
 
-async fn read_order(State(shop): Shared, Path(id): Path<String>, uri: Uri) -> Answer<Order> {
+/// A till's key sees only the orders of its last two days.
+fn shown_to(role: Role, order: Order) -> Result<Order, Error> {
+    let ended = order.paid_at.unwrap_or(order.expires);
+    let is_old = ended < now_s().saturating_sub(TILL_MEMORY_S) && order.status != Status::Pending;
+    if role == Role::Till && is_old { Err(Error::TillKey) } else { Ok(order) }
+}
+
+async fn read_order(
+    State(shop): Shared,
+    Extension(role): Extension<Role>,
+    Path(id): Path<String>,
+    uri: Uri,
+) -> Answer<Order> {
     let deadline = deadline(&uri)?;
     loop {
-        let (change, id) = (shop.changes.next(&id), id.clone());
-        let order = shop.with_books(move |shop, books| orders::get(shop, books, &id)).await?;
+        let change = shop.changes.next(&id);
+        let order = shown_to(role, recall::order(&shop, &id).await?)?;
         let life_s = match order.status {
             _ if Instant::now() >= deadline => return Ok(Json(order)),
             Status::Open => order.expires.saturating_sub(now_s()).min(WAIT_S_MAX),
@@ -177,12 +206,22 @@ async fn read_order(State(shop): Shared, Path(id): Path<String>, uri: Uri) -> An
     }
 }
 
-async fn cancel_order(State(shop): Shared, Path(id): Path<String>) -> Answer<Order> {
+async fn cancel_order(
+    State(shop): Shared,
+    Extension(role): Extension<Role>,
+    Path(id): Path<String>,
+) -> Answer<Order> {
+    shown_to(role, recall::order(&shop, &id).await?)?;
     shop.with_books(move |shop, books| orders::cancel(shop, books, &id)).await.map(Json)
 }
 
-async fn qr_code(State(shop): Shared, Path(id): Path<String>) -> Result<Response, Error> {
+async fn qr_code(
+    State(shop): Shared,
+    Extension(role): Extension<Role>,
+    Path(id): Path<String>,
+) -> Result<Response, Error> {
     let order = shop.with_books(move |shop, books| orders::get(shop, books, &id)).await?;
+    let order = shown_to(role, order)?;
     draw(order.link.unwrap_or(order.request)).await
 }
 
@@ -238,9 +277,10 @@ async fn with_sales<T: Send + 'static>(
 ) -> Result<T, Error> {
     let days: Days = read_query(uri)?;
     let (period, zone) = days.period()?;
-    if role == Role::Till && period.start < now_s().saturating_sub(TILL_MEMORY_S).cast_signed() {
+    if role == Role::Till && period.start < sales::start_of_yesterday(&zone) {
         return Err(Error::TillKey);
     }
+    shop.reach(Stage::Current).await?;
     let all = sales::during(&shop.books, &period).await?;
     let done = spawn_blocking(move || work(&sales::matching(all, &days.search), &zone));
     done.await.or(Err(Error::Stopping))
@@ -252,9 +292,12 @@ async fn export_ledger(State(shop): Shared, uri: Uri) -> Result<Response, Error>
         return Err(Error::BadCall("a statement takes no `search`".into()));
     }
     let (period, zone) = days.period()?;
-    let (during, sales) = (period.clone(), sales::during(&shop.books, &period).await?);
-    let entries = shop.books.run(move |books| Entries::during(books, &during, sales)).await?;
-    let written = spawn_blocking(move || entries.csv(&shop.wallet, period, &zone));
+    shop.reach(Stage::Current).await?;
+    let sales = sales::during(&shop.books, &period).await?;
+    let entries =
+        shop.with_books(|shop, books| Entries::during(&shop.wallet, books, period, sales));
+    let entries = entries.await?;
+    let written = spawn_blocking(move || entries.csv(&shop.wallet, &zone));
     written.await.or(Err(Error::Stopping))?.map(as_csv)
 }
 
@@ -264,6 +307,9 @@ fn as_csv(text: String) -> Response {
 
 async fn list_orders(State(shop): Shared, uri: Uri) -> Answer {
     let OrderFilter { status, after, limit } = read_query(&uri)?;
+    if status != Some(Status::Pending) {
+        shop.reach(Stage::Current).await?;
+    }
     let listed = shop.with_books(move |shop, books| {
         Page { after, limit }.fill(|after, limit| orders::list(shop, books, status, (after, limit)))
     });
@@ -277,13 +323,13 @@ async fn create_transfer(
     body: Body,
 ) -> Answer<Transfer> {
     let (key, asked) = (IdempotencyKey::of(&headers)?, read_json(body).await?);
-    let made = shop.with_books(move |shop, books| {
-        Ok(TransferPath {
-            id: transfers::create(shop, books, key, order.as_deref(), asked)?,
-            order,
-        })
-    });
-    wait_for_transfer(&shop, made.await?, Instant::now() + PATIENCE).await
+    let deadline = Instant::now() + PATIENCE;
+    let id = transfers::create(&shop, key, order.clone(), asked).await?;
+    match wait_for_transfer(&shop, TransferPath { id, order }, deadline).await {
+        // The treasurer has found another payment under its key.
+        Err(Error::NotFound(_)) => Err(Error::Reused("Idempotency-Key")),
+        answer => answer,
+    }
 }
 
 async fn read_transfer(

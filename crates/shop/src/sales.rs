@@ -5,7 +5,7 @@ use std::ops::Range;
 use harbormint_protocol::{Amount, TrySum};
 use harbormint_sheet::{self as sheet, amount_cell, text_cell, time_cell};
 use harbormint_wallet::{self as wallet, quote_large_numbers};
-use jiff::tz::TimeZone;
+use jiff::{Timestamp, tz::TimeZone};
 use rusqlite::Row;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -50,6 +50,13 @@ impl Days {
         let period = sheet::period(from.map_err(bad)?, to.map_err(bad)?, &zone);
         Ok((period.ok_or(bad("`to` is before `from`"))?, zone))
     }
+}
+
+/// In Unix time, by the clocks of `zone`.
+pub fn start_of_yesterday(zone: &TimeZone) -> i64 {
+    let now = Timestamp::from_second(wallet::now_s().cast_signed()).unwrap_or_default();
+    let start = now.to_zoned(zone.clone()).yesterday().and_then(|it| it.start_of_day());
+    start.map_or(now, |it| it.timestamp()).as_second()
 }
 
 /// Oldest first. They are read in parts, so that payments get their turn at the books.

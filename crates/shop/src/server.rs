@@ -1,6 +1,6 @@
 //! Starting a shop.
 
-use std::{net::SocketAddr, path::Path, sync::Arc, thread, time::Duration};
+use std::{future, net::SocketAddr, path::Path, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use harbormint_protocol::{Federation, Invite, Unit};
@@ -9,11 +9,11 @@ use harbormint_transport::{
     descriptors_max,
     http::{self, proxy::Proxy},
 };
-use harbormint_wallet::{Network, Seed, Wallet, fetch_federation_via};
+use harbormint_wallet::{Seed, Wallet, fetch_federation_via};
 use rusqlite::Connection;
 use tokio::{
     runtime::{Builder, Handle},
-    sync::{Notify, Semaphore},
+    sync::{Notify, Semaphore, watch},
     task::JoinSet,
 };
 
@@ -23,15 +23,14 @@ use crate::{
     cashier,
     config::public_url,
     database::{Database, skip_numbers},
-    delivery::Delivery,
     error::Error,
     limits::{
         BATCHES_AT_ONCE_MAX, CONNECTIONS_MAX, HELD_BYTES_MAX, LOOK_UPS_AT_ONCE_MAX, MINT_TIMEOUT,
         SPARE_DESCRIPTORS, WEBHOOK_TIMEOUT,
     },
     metrics::Metrics,
-    orders, routes,
-    shop::{Cashier, Changes, Shop},
+    orders, recall, routes,
+    shop::{Cashier, Changes, Shop, Stage, Ways},
     treasurer,
     webhooks::{self, Webhook},
 };
@@ -68,19 +67,18 @@ async fn run(
     (wallet, proxy): (Wallet, &Proxy),
     for_wallet: &Handle,
 ) -> Result<()> {
-    let gateways =
-        if config.gateway.is_empty() { wallet.gateways() } else { config.gateway.clone() };
-    let network = Network::over(wallet.federation(), &gateways, proxy, MINT_TIMEOUT);
-    network.check_routes()?;
+    let ways = Ways::new(&wallet, config.gateway.clone(), proxy.clone())?;
     let entrance = config.http.open(config.listen)?;
     let (address, cores) =
         (entrance.listener.local_addr()?, thread::available_parallelism()?.get());
     let url = own_url(&config, address, entrance.tls.is_some())?;
-    let ((books, keeper), (cashier, queue)) = (Books::new(), Cashier::new(for_wallet.clone()));
+    let ((books, keeper), (cashier, queue, questions)) =
+        (Books::new(), Cashier::new(for_wallet.clone()));
     let shop = Arc::new(Shop {
         books,
         wallet,
-        network,
+        ways,
+        stage: watch::Sender::new(Stage::Restoring),
         cashier,
         url: url.clone(),
         wallet_url: config.wallet_url.map(String::from),
@@ -95,22 +93,17 @@ async fn run(
     });
     let (open, pending) = database.transact(|books| {
         catch_up_with_wallet(&shop, books)?;
-        Ok((orders::open(books)?, orders::pending(books)?))
+        Ok((recall::open_orders(&shop, books)?, orders::pending(books)?))
     })?;
-    for (request, token) in pending {
-        let read = || Delivery::read(&shop, &request, &token);
-        let mut delivery = read();
-        if delivery.is_err() {
-            // The shop may have stopped between learning the token's keyset and saving that.
-            shop.network.follow_amendments(MINT_TIMEOUT).await;
-            delivery = read();
-        }
-        drop(shop.take(delivery.context("cannot take up a pending order")?.into()));
-    }
 
-    let mut tasks = JoinSet::new();
+    let (mut tasks, starter) = (JoinSet::new(), shop.clone());
+    let start = async move {
+        tokio::try_join!(recall::catch_up(&starter, open), cashier::take_up(&starter, pending))?;
+        future::pending().await
+    };
+    tasks.spawn_on(start, for_wallet);
     tasks.spawn_on(cashier::sweep(shop.clone(), queue), for_wallet);
-    tasks.spawn_on(cashier::find_payments(shop.clone(), open), for_wallet);
+    tasks.spawn_on(recall::answer(shop.clone(), questions), for_wallet);
     tasks.spawn_on(treasurer::make_transfers(shop.clone()), for_wallet);
     tasks.spawn_on(treasurer::keep_up(shop.clone()), for_wallet);
     if let Some(url) = config.webhook {
@@ -127,10 +120,18 @@ async fn run(
         site = site.with_metrics(move || shop.metrics.encode());
     }
     tracing::info!(%address, till = format!("{url}/"), "shop listening");
-    // No task fails unless the books do.
+    let ended = async {
+        match tasks.join_next().await.context("the shop has no tasks")?? {
+            // Then the books' thread has ended, and knows why.
+            Err(Error::Stopping) => future::pending().await,
+            ended => ended.context("a task of the shop has failed")?,
+        }
+        bail!("a task of the shop has ended")
+    };
     tokio::select! {
         never = http::serve(entrance, site, capacity, |_, _| ()) => match never {},
         kept = tokio::task::spawn_blocking(|| keeper.run(database)) => kept?.context("the books cannot be kept"),
+        ended = ended => ended,
     }
 }
 
@@ -189,6 +190,7 @@ fn catch_up_with_wallet(shop: &Shop, books: &Connection) -> Result<(), Error> {
     let is_new = write(books, "UPDATE shop SET payee = ?1 WHERE payee IS NOT ?1", [payee])? > 0;
     if is_new && shop.wallet.last_number()? > 0 {
         skip_numbers(books)?;
+        orders::find_sweeps(shop, books)?;
     }
     Ok(())
 }

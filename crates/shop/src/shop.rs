@@ -5,21 +5,30 @@ use std::{
     sync::Arc,
 };
 
-use harbormint_protocol::PaymentRequest;
+use harbormint_protocol::{Amount, Digest, Payee, PaymentRequest};
 use harbormint_reserve::HttpReserve;
-use harbormint_wallet::{Network, Order, Route, Takings, Wallet};
+use harbormint_transport::http::proxy::Proxy;
+use harbormint_wallet::{self as wallet, Network, Order, Route, Takings, Wallet};
 use rusqlite::Connection;
 use tokio::{
     runtime::Handle,
-    sync::{Mutex, Notify, Semaphore, futures::Notified, mpsc, oneshot},
+    sync::{Mutex, Notify, Semaphore, futures::Notified, mpsc, oneshot, watch},
+    time::{sleep, timeout},
 };
+use tracing::warn;
 
-use crate::{books::Books, error::Error, limits::CASHINGS_AT_ONCE_MAX, metrics::Metrics};
+use crate::{
+    books::Books,
+    error::Error,
+    limits::{CASHINGS_AT_ONCE_MAX, MINT_TIMEOUT, PATIENCE, RETRY_DELAY},
+    metrics::Metrics,
+};
 
 pub struct Shop {
     pub books: Books,
     pub wallet: Wallet,
-    pub network: Network<Route, HttpReserve>,
+    pub ways: Ways,
+    pub stage: watch::Sender<Stage>,
     pub cashier: Cashier,
     /// Where payers reach the shop.
     pub url: String,
@@ -37,11 +46,59 @@ pub struct Shop {
     pub metrics: Metrics,
 }
 
+/// What is known of an order's payment.
+#[derive(Clone, Copy, Default)]
+pub struct Paid {
+    /// What the ledger shows, if that may differ from what the order asks for.
+    pub amount: Option<Amount>,
+    /// Only a payer who delivers it to this shop shows which token it was.
+    pub token_id: Option<Digest>,
+    /// The one in this wallet's history that has swept it.
+    pub operation: Option<u64>,
+}
+
+/// How far the shop has come since its start.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    /// Its wallet finishes a restore, and may not be used for anything else.
+    Restoring,
+    /// It asks the ledger about its open orders, so it cannot say that one is unpaid.
+    Asking,
+    Current,
+}
+
+/// The shop's ways to the mint.
+pub struct Ways {
+    /// Those of `--gateway`, which no amendment changes.
+    named: Vec<String>,
+    proxy: Proxy,
+    /// The gateways that are in use, and the network over them.
+    present: watch::Sender<(Vec<String>, Arc<Network<Route, HttpReserve>>)>,
+}
+
+impl Ways {
+    pub fn new(wallet: &Wallet, named: Vec<String>, proxy: Proxy) -> Result<Self, wallet::Error> {
+        let gateways = if named.is_empty() { wallet.gateways() } else { named.clone() };
+        let network = Network::over(wallet.federation(), &gateways, &proxy, MINT_TIMEOUT);
+        network.check_routes()?;
+        Ok(Self { named, proxy, present: watch::Sender::new((gateways, network.into())) })
+    }
+
+    fn follow(&self, wallet: &Wallet) {
+        let gateways = wallet.gateways();
+        if self.named.is_empty() && self.present.borrow().0 != gateways {
+            let network = Network::over(wallet.federation(), &gateways, &self.proxy, MINT_TIMEOUT);
+            self.present.send_replace((gateways, network.into()));
+        }
+    }
+}
+
 /// The way to the wallet's threads.
 pub struct Cashier {
     pub threads: Handle,
     pub cashings: Semaphore,
     pub sweeps: mpsc::UnboundedSender<Sweep>,
+    pub questions: mpsc::UnboundedSender<Question>,
 }
 
 /// What waits to be swept. The ledger has accepted each, which bounds it.
@@ -50,10 +107,17 @@ pub struct Queue(pub mpsc::UnboundedReceiver<Sweep>);
 /// Its answer is the wallet's operation that has taken the money, unless a copy's has.
 pub type Sweep = (Takings, oneshot::Sender<Option<u64>>);
 
+/// What is to be asked about orders that are new to the books. Each has a caller with a key, which bounds it.
+pub struct Questions(pub mpsc::UnboundedReceiver<Question>);
+
+pub type Question = (Payee, oneshot::Sender<Option<Paid>>);
+
 impl Cashier {
-    pub fn new(threads: Handle) -> (Self, Queue) {
-        let (sweeps, queue) = mpsc::unbounded_channel();
-        (Self { threads, cashings: Semaphore::new(CASHINGS_AT_ONCE_MAX), sweeps }, Queue(queue))
+    pub fn new(threads: Handle) -> (Self, Queue, Questions) {
+        let ((sweeps, queue), (questions, asked)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let cashings = Semaphore::new(CASHINGS_AT_ONCE_MAX);
+        (Self { threads, cashings, sweeps, questions }, Queue(queue), Questions(asked))
     }
 }
 
@@ -70,8 +134,45 @@ impl Shop {
         self.books.run(move |books| work(&shop, books)).await
     }
 
+    /// Take it anew for each try, since an amendment may replace it.
+    pub fn network(&self) -> Arc<Network<Route, HttpReserve>> {
+        self.ways.present.borrow().1.clone()
+    }
+
+    /// Saves the amendments that any call has learnt, and moves to the gateways that they name.
+    ///
+    /// Call it before a write that names a keyset, or the next start may not know that keyset.
+    pub fn keep_amendments(&self) -> Result<(), wallet::Error> {
+        self.ways.follow(&self.wallet);
+        self.wallet.keep_amendments()
+    }
+
+    pub fn has_reached(&self, stage: Stage) -> bool {
+        *self.stage.borrow() >= stage
+    }
+
+    pub async fn wait_for(&self, stage: Stage) {
+        let _ = self.stage.subscribe().wait_for(|it| *it >= stage).await;
+    }
+
+    /// [`Self::wait_for`], as long as a caller can wait.
+    pub async fn reach(&self, stage: Stage) -> Result<(), Error> {
+        timeout(PATIENCE, self.wait_for(stage)).await.or(Err(Error::NotYetKnown))
+    }
+
+    /// Waits until `takings` are swept, and returns the operation that has taken them, unless a copy's has.
+    pub async fn sweep(&self, takings: Takings) -> Option<u64> {
+        let (answer, answered) = oneshot::channel();
+        let _ = self.cashier.sweeps.send((takings, answer));
+        match answered.await {
+            Ok(operation) => operation,
+            // The task that sweeps has ended, and takes the process with it.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
     /// A request whose payer posts the payment to this shop.
-    pub fn request(&self, order: Order) -> Result<PaymentRequest, harbormint_wallet::Error> {
+    pub fn request(&self, order: Order) -> Result<PaymentRequest, wallet::Error> {
         self.wallet.request_at(order, &format!("{}/pay", self.url))
     }
 
@@ -97,5 +198,19 @@ impl Changes {
 
     fn slot(&self, id: &str) -> &Notify {
         &self.1[self.0.hash_one(id) as usize % self.1.len()]
+    }
+}
+
+/// Repeats a call of the wallet until it succeeds.
+pub async fn insist<T, F>(what: &str, call: impl Fn() -> F) -> T
+where
+    F: Future<Output = Result<T, wallet::Error>>,
+{
+    loop {
+        match call().await {
+            Ok(done) => return done,
+            Err(error) => warn!(%error, "{what}"),
+        }
+        sleep(RETRY_DELAY).await;
     }
 }

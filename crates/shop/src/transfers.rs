@@ -1,20 +1,25 @@
 //! Money that leaves the shop: refunds of orders, and payouts at the reserve.
 
+use std::sync::Arc;
+
 use harbormint_protocol::{Address, Amount};
 use harbormint_wallet::{
-    self as wallet, AnyToken, Destination, Failure, Label, Operation, Payment, Recipient, now_s,
+    self as wallet, AnyToken, Destination, KeyUse, Label, Operation, Payment, Recipient, now_s,
 };
 use rusqlite::{Connection, Params};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::{
     books::{read, write},
     error::Error,
     events,
     idempotency::IdempotencyKey,
-    orders::{self, Status},
-    shop::Shop,
+    limits::PATIENCE,
+    recall,
+    refunds::Listed,
+    shop::{Shop, Stage},
 };
 
 /// A refund or a payout, as the API shows it.
@@ -45,13 +50,27 @@ pub struct NewTransfer {
     to: Option<String>,
 }
 
+/// One that the wallet is to pay. The payment's key is its id.
+pub struct Pending {
+    pub order: Option<String>,
+    pub payment: Payment,
+}
+
 /// The wallet's last word on one.
 pub enum Outcome {
     Done(Operation, Option<AnyToken>),
-    Failed(Operation, Failure),
-    NotBegun(wallet::Error),
+    /// The error's code and message. No copy of the shop can pay any more of it.
+    Failed(u16, String, Option<Operation>),
     /// Another copy of the shop has paid so much of it, and may yet pay the rest.
     Unknown(Amount),
+    /// The ledger has another payment under its key, from a call that the books have lost.
+    KeyReused,
+}
+
+/// What the ledger says of a transfer that is new to the books.
+struct Past {
+    used: KeyUse,
+    refunds: Listed,
 }
 
 impl Transfer {
@@ -61,40 +80,112 @@ impl Transfer {
 }
 
 /// Makes a refund of `order`, or else a payout. Returns its id.
-pub fn create(
-    shop: &Shop,
-    books: &Connection,
+pub async fn create(
+    shop: &Arc<Shop>,
     key: IdempotencyKey,
-    order: Option<&str>,
-    NewTransfer { amount, all, to }: NewTransfer,
+    order: Option<String>,
+    asked: NewTransfer,
 ) -> Result<String, Error> {
     let id = key.payment_id(if order.is_some() { "ref" } else { "out" })?;
-    key.once(books, &json!(["transfer", order, amount, all, to]), || {
-        let amount = match (order, amount, all) {
-            (Some(order), Some(_), false) | (Some(order), None, true) => {
-                refundable(shop, books, order, amount)?
-            }
-            (None, Some(amount), false) => amount,
-            (Some(_), ..) => {
-                return Err(Error::BadCall("give either an `amount` or `\"all\": true`".into()));
-            }
-            (None, ..) => return Err(Error::BadCall("a payout needs an `amount`".into())),
-        };
-        let payment = payment(&id, order, amount, to.as_deref())?;
-        if shop.wallet.paid_before(&payment)?.is_none() {
-            shop.wallet.cost_of(&payment)?;
+    let call = json!(["transfer", order, asked.amount, asked.all, asked.to]);
+    let repeated = key.clone();
+    let is_repeat = shop.books.run(move |books| repeated.is_used(books)).await?;
+    match (&order, asked.amount, asked.all) {
+        _ if is_repeat => {}
+        (_, Some(_), false) | (Some(_), None, true) => {}
+        (Some(_), ..) => {
+            return Err(Error::BadCall("give either an `amount` or `\"all\": true`".into()));
         }
-        let to = match payment.to {
-            Recipient::Payee(_) if order.is_none() => {
-                return Err(Error::BadCall("a payout goes to an account, `hmaddr1…`".into()));
+        (None, ..) => return Err(Error::BadCall("a payout needs an `amount`".into())),
+    }
+    let past = if is_repeat { None } else { past_of(shop, &id, order.as_deref()).await? };
+    let made = shop.with_books(move |shop, books| {
+        key.once(books, &call, || {
+            insert(shop, books, (&id, order.as_deref()), asked, past).map(|()| id)
+        })
+    });
+    made.await
+}
+
+/// `None` means that the ledger has not been heard. The treasurer asks it again in any case.
+async fn past_of(shop: &Arc<Shop>, id: &str, order: Option<&str>) -> Result<Option<Past>, Error> {
+    shop.reach(Stage::Asking).await?;
+    let is_empty = holds_nothing(shop)?;
+    match order {
+        Some(order) => recall::order_to_refund(shop, order).await?,
+        None if !is_empty => return Ok(None),
+        None => {}
+    }
+    let (asker, ids, order) = (shop.clone(), [id.to_owned()], order.map(str::to_owned));
+    let asked = shop.cashier.threads.spawn(timeout(PATIENCE, async move {
+        let network = asker.network();
+        let refunds = async {
+            match &order {
+                Some(order) => Listed::read(&asker, order).await,
+                None => Ok(Listed::default()),
             }
-            to => to.address(),
         };
-        let query = "INSERT INTO transfers (id, order_id, amount, recipient, created) VALUES (?, ?, ?, ?, ?)";
-        write(books, query, (&id, order, amount.0, to, now_s()))?;
-        shop.new_transfer.notify_one();
-        Ok(id)
-    })
+        let (mut uses, refunds) = tokio::try_join!(asker.wallet.uses_of(&network, &ids), refunds)?;
+        Ok::<_, wallet::Error>(Past { used: uses.remove(0), refunds })
+    }));
+    Ok(asked.await.or(Err(Error::Stopping))?.ok().and_then(Result::ok))
+}
+
+fn insert(
+    shop: &Shop,
+    books: &Connection,
+    (id, order): (&str, Option<&str>),
+    NewTransfer { amount: asked, to, .. }: NewTransfer,
+    past: Option<Past>,
+) -> Result<(), Error> {
+    // The books alone cannot refuse a call that a copy may have paid, nor tell what is left.
+    let is_heard = past.is_some();
+    let refusal = |why| if is_heard { why } else { Error::NotYetKnown };
+    let Past { used, refunds } =
+        past.unwrap_or(Past { used: KeyUse::Free, refunds: Listed::default() });
+    let (first, is_settled) = match (&used, refunds.amount_of(id)) {
+        (KeyUse::Closed(mark), _) => (Some(mark.amount), true),
+        (_, Some(listed)) => (Some(listed), true),
+        (KeyUse::Paid(amount), None) => (Some(*amount), false),
+        (KeyUse::Free, None) => (None, false),
+    };
+    if first.zip(asked).is_some_and(|(first, asked)| first != asked) {
+        return Err(Error::Reused("Idempotency-Key"));
+    }
+    let amount = match (order, first.or(asked)) {
+        (_, Some(amount)) if is_settled || order.is_none() => amount,
+        (Some(order), wanted) if is_heard || wanted.is_some() => {
+            let left = refunds.left(shop, books, order, id)?;
+            let fits = |amount: &Amount| *amount <= left && left > Amount::ZERO;
+            Some(wanted.unwrap_or(left)).filter(fits).ok_or(refusal(Error::RefundTooLarge(left)))?
+        }
+        _ => return Err(Error::NotYetKnown),
+    };
+    let payment = payment(id, order, amount, to.as_deref())?;
+    if order.is_none() && matches!(payment.to, Recipient::Payee(_)) {
+        return Err(Error::BadCall("a payout goes to an account, `hmaddr1…`".into()));
+    }
+    let paid_before = match shop.wallet.paid_before(&payment) {
+        Err(wallet::Error::KeyReused(_)) => return Err(Error::Reused("Idempotency-Key")),
+        found => found?,
+    };
+    if paid_before.is_none() && used == KeyUse::Free {
+        shop.wallet.cost_of(&payment)?;
+        // It takes a note to close a key, so such a shop cannot say `failed`.
+        if holds_nothing(shop)? {
+            return Err(refusal(wallet::Error::InsufficientFunds(Amount::ZERO).into()));
+        }
+    }
+    let query =
+        "INSERT INTO transfers (id, order_id, amount, recipient, created) VALUES (?, ?, ?, ?, ?)";
+    write(books, query, (id, order, amount.0, payment.to.address(), now_s()))?;
+    shop.new_transfer.notify_one();
+    Ok(())
+}
+
+fn holds_nothing(shop: &Shop) -> Result<bool, Error> {
+    let held = shop.wallet.balance()?;
+    Ok([held.spendable, held.pending, held.unconfirmed, held.locked] == [Amount::ZERO; 4])
 }
 
 pub fn get(shop: &Shop, books: &Connection, id: &str) -> Result<Option<Transfer>, Error> {
@@ -116,37 +207,35 @@ pub fn list(
     )
 }
 
-/// What the wallet is to pay. Each key is a transfer's id.
-pub fn pending(books: &Connection) -> Result<Vec<Payment>, Error> {
+/// Oldest first.
+pub fn pending(books: &Connection) -> Result<Vec<Pending>, Error> {
     let query = "SELECT id, order_id, amount, recipient FROM transfers WHERE status = 'pending' ORDER BY number";
-    let rows = read(books, query, (), |row| {
-        let (id, order, to) = (row.get_ref(0)?, row.get_ref(1)?, row.get_ref(3)?);
-        Ok(payment(
-            id.as_str()?,
-            order.as_str_or_null()?,
-            Amount(row.get(2)?),
-            to.as_str_or_null()?,
-        ))
-    });
-    rows?.into_iter().collect()
+    let parse = |(id, order, amount, to): (String, Option<String>, u64, Option<String>)| {
+        Ok(Pending {
+            payment: payment(&id, order.as_deref(), Amount(amount), to.as_deref())?,
+            order,
+        })
+    };
+    read(books, query, (), |row| row.try_into())?.into_iter().map(parse).collect()
 }
 
 pub fn end(shop: &Shop, books: &Connection, id: &str, outcome: Outcome) -> Result<(), Error> {
-    let error = |code, message| Some(json!({ "code": code, "message": message }).to_string());
-    let status = match outcome {
-        Outcome::Done(..) => "done",
-        Outcome::Failed(..) | Outcome::NotBegun(_) => "failed",
-        Outcome::Unknown(_) => "unknown",
-    };
-    let (paid, operation, token, error) = match outcome {
-        Outcome::Unknown(paid) => (paid, None, None, None),
+    shop.changes.announce(id);
+    let (status, paid, operation, token, error) = match outcome {
         Outcome::Done(done, token) => {
-            (done.amount, Some(done), token.map(|it| it.to_string()), None)
+            ("done", done.amount, Some(done), token.map(|it| it.to_string()), None)
         }
-        Outcome::Failed(failed, why) => {
-            (failed.paid_out(), Some(failed), None, error(why.code(), why.to_string()))
+        Outcome::Failed(code, message, failed) => {
+            let paid = failed.as_ref().map(Operation::paid_out).unwrap_or_default();
+            let error = json!({ "code": code, "message": message }).to_string();
+            ("failed", paid, failed, None, Some(error))
         }
-        Outcome::NotBegun(why) => (Amount::ZERO, None, None, error(why.code(), why.to_string())),
+        Outcome::Unknown(paid) => ("unknown", paid, None, None, None),
+        // The key belongs to the first call, which must still be able to repeat it.
+        Outcome::KeyReused => {
+            write(books, "DELETE FROM idempotency_keys WHERE made = ?", [id])?;
+            return write(books, "DELETE FROM transfers WHERE id = ?", [id]).map(drop);
+        }
     };
     let payout = operation.as_ref().and_then(|it| it.payouts().next());
     let (account, number) =
@@ -154,29 +243,12 @@ pub fn end(shop: &Shop, books: &Connection, id: &str, outcome: Outcome) -> Resul
     let query = "UPDATE transfers SET status = ?, paid = ?, operation = ?, token = ?, error = ?,
         recipient = coalesce(recipient, ?) WHERE id = ?";
     write(books, query, (status, paid.0, number, token, error, account, id))?;
-    shop.changes.announce(id);
 
     // A token is money, and webhooks end up in logs.
     let ended = get(shop, books, id)?.ok_or(Error::NotFound("transfer"))?;
     let kind = if ended.order.is_some() { "refund" } else { "payout" };
     let data = json!({ kind: Transfer { token: None, link: None, ..ended } });
     events::add(shop, books, (&format!("{kind}.{status}"), id), &data)
-}
-
-/// What is `asked`, or else all that is left of the order.
-fn refundable(
-    shop: &Shop,
-    books: &Connection,
-    order: &str,
-    asked: Option<Amount>,
-) -> Result<Amount, Error> {
-    let order = orders::get(shop, books, order)?;
-    if order.status != Status::Paid {
-        return Err(Error::OrderIs(order.status.name()));
-    }
-    let left = order.amount.try_sub(order.refunded).expect("no refund exceeds what is left");
-    let fits = |amount: &Amount| *amount <= left && left > Amount::ZERO;
-    Some(asked.unwrap_or(left)).filter(fits).ok_or(Error::RefundTooLarge(left))
 }
 
 fn payment(

@@ -1,17 +1,21 @@
 //! The wallet's work that spends the shop's own notes: making transfers, and keeping itself in order.
+//!
+//! A program makes a transfer that has failed anew, under another key. Books from a backup may not know that
+//! it has failed, so the shop says `failed` only once the ledger will take no payment under its key.
 
 use std::sync::Arc;
 
-use harbormint_protocol::{Amount, Conflict};
-use harbormint_wallet::{self as wallet, Doubt, Progress};
+use harbormint_protocol::{Amount, TrySum};
+use harbormint_wallet::{self as wallet, Doubt, Failure, Mark, Payment, Progress, Wallet};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use crate::{
     error::Error,
     limits::{MINT_TIMEOUT, RETRY_DELAY, UPKEEP_INTERVAL},
-    shop::Shop,
-    transfers::{self, Outcome},
+    refunds,
+    shop::{Shop, Stage},
+    transfers::{self, Outcome, Pending},
 };
 
 /// Makes the pending refunds and payouts, oldest first. One that is held up is tried again after the others.
@@ -19,37 +23,13 @@ pub async fn make_transfers(shop: Arc<Shop>) -> Result<(), Error> {
     loop {
         let pending = shop.books.run(transfers::pending).await?;
         shop.metrics.pending_transfers.set(pending.len() as i64);
+        shop.wait_for(Stage::Current).await;
         if pending.is_empty() {
             shop.new_transfer.notified().await;
         }
-        for payment in pending {
-            let keyset = || shop.wallet.federation().active_keyset().id();
-            let (began_in, made) = (keyset(), shop.wallet.pay_once(&shop.network, &payment).await);
-            // The mint's keys or fee have changed under it, so a new try may well succeed.
-            let is_outdated = |code| code == Conflict::KeysetRetired.code() || keyset() != began_in;
-            let outcome = match made {
-                Ok(Progress::Done(done)) => shop
-                    .wallet
-                    .token_of(&done)
-                    .map(|token| Outcome::Done(done, token))
-                    .map_err(|it| it.to_string()),
-                Ok(Progress::Failed(failed, why))
-                    if failed.paid_out() == Amount::ZERO && is_outdated(why.code()) =>
-                {
-                    Err(why.to_string())
-                }
-                Ok(Progress::Failed(failed, why)) => Ok(Outcome::Failed(failed, why)),
-                Ok(Progress::InDoubt { why: Doubt::BegunElsewhere(paid), .. }) => {
-                    Ok(Outcome::Unknown(paid))
-                }
-                Ok(unfinished) => Err(unfinished.to_string()),
-                Err(error) if may_pass(&error) || is_outdated(error.code()) => {
-                    Err(error.to_string())
-                }
-                Err(error) => Ok(Outcome::NotBegun(error)),
-            };
-            let id = payment.label.key;
-            match outcome {
+        for transfer in pending {
+            let (outcome, id) = (make(&shop, &transfer).await, transfer.payment.label.key);
+            match outcome.and_then(|it| shop.keep_amendments().map(|()| it).map_err(text)) {
                 Ok(outcome) => {
                     shop.with_books(move |shop, books| transfers::end(shop, books, &id, outcome))
                         .await?;
@@ -63,27 +43,113 @@ pub async fn make_transfers(shop: Arc<Shop>) -> Result<(), Error> {
     }
 }
 
-/// Follows the mint, notices a restore elsewhere, and merges notes so that a payout finds few.
+/// Follows the mint, notices a restore elsewhere, finishes what is pending, and merges notes so that a
+/// payout finds few.
 pub async fn keep_up(shop: Arc<Shop>) -> Result<(), Error> {
-    let (wallet, network) = (&shop.wallet, &shop.network);
+    let wallet = &shop.wallet;
     loop {
         let round = async {
-            network.follow_amendments(MINT_TIMEOUT).await;
-            wallet.keep_amendments()?;
+            shop.network().follow_amendments(MINT_TIMEOUT).await;
+            shop.keep_amendments()?;
+            if shop.reach(Stage::Asking).await.is_err() {
+                return Ok(false);
+            }
+            let network = &shop.network();
             wallet.resume_change(network).await?;
             if !wallet.read_notices(network).await?.is_empty() {
                 warn!("a restore of the shop's 12 words has moved its money to another device");
             }
             wallet.resume_incoming(network).await?;
-            wallet.restock(network).await
+            // These may wait for the reserve, which says nothing about the mint.
+            if let Err(error) = wallet.resume_others(network).await {
+                warn!(%error, "an operation of the wallet is waiting");
+            }
+            wallet.restock(network).await.map(|_| true)
         };
         let outcome = round.await.inspect_err(|error| warn!(%error, "the wallet cannot catch up"));
-        shop.metrics.mint_up.set(outcome.is_ok().into());
-        sleep(UPKEEP_INTERVAL).await;
+        shop.metrics.mint_up.set(matches!(outcome, Ok(true)).into());
+        if !matches!(outcome, Ok(false)) {
+            sleep(UPKEEP_INTERVAL).await;
+        }
     }
 }
 
-fn may_pass(error: &wallet::Error) -> bool {
+/// How a transfer has ended, or else why it waits.
+async fn make(shop: &Arc<Shop>, transfer: &Pending) -> Result<Outcome, String> {
+    let (wallet, payment) = (&shop.wallet, &transfer.payment);
+    let keyset = || wallet.federation().active_keyset().id();
+    let began_in = keyset();
+    let (code, message, operation) = match pay(shop, transfer).await {
+        Ok(Progress::Done(done)) => {
+            return wallet.token_of(&done).map(|token| Outcome::Done(done, token)).map_err(text);
+        }
+        Ok(Progress::InDoubt { why: Doubt::BegunElsewhere(paid), .. }) => {
+            return Ok(Outcome::Unknown(paid));
+        }
+        // A part is in the ledger, and has used the key.
+        Ok(Progress::Failed(failed, why)) if failed.paid_out() > Amount::ZERO => {
+            return Ok(Outcome::Failed(why.code(), why.to_string(), Some(failed)));
+        }
+        Ok(Progress::Failed(failed, why)) if is_lasting(&why) => {
+            (why.code(), why.to_string(), Some(failed))
+        }
+        Ok(unfinished) => return Err(text(unfinished)),
+        Err(Error::Wallet(wallet::Error::KeyReused(_))) => return Ok(Outcome::KeyReused),
+        Err(Error::Wallet(wallet::Error::KeyClosed(mark))) => {
+            let message = "it has failed before, as the mint's ledger shows".into();
+            return Ok(Outcome::Failed(mark.text.parse().unwrap_or(738), message, None));
+        }
+        Err(why) if is_final(wallet, payment, &why).map_err(text)? => (why.code(), text(why), None),
+        Err(why) => return Err(text(why)),
+    };
+    let mark = Mark { amount: payment.amount, text: code.to_string() };
+    // If the mint's keys or fee have changed under it, a new try may well succeed.
+    let is_closed = keyset() == began_in
+        && (wallet.close_key(&shop.network(), &payment.label.key, &mark).await)
+            .map_err(|why| format!("{message}, and its key cannot be closed yet: {why}"))?;
+    if is_closed { Ok(Outcome::Failed(code, message, operation)) } else { Err(message) }
+}
+
+async fn pay(shop: &Arc<Shop>, Pending { order, payment }: &Pending) -> Result<Progress, Error> {
+    let (wallet, network) = (&shop.wallet, shop.network());
+    if let Some(order) = order
+        && wallet.paid_before(payment)?.is_none()
+    {
+        wallet.recall_payments(&network, &[&payment.label]).await?;
+        if wallet.paid_before(payment)?.is_none() {
+            refunds::list(shop, order, payment).await?;
+        }
+    }
+    Ok(wallet.pay_once(&network, payment).await?)
+}
+
+/// Whether another try would end the same way. Any trouble that is not named here is taken to pass.
+fn is_final(wallet: &Wallet, payment: &Payment, why: &Error) -> Result<bool, wallet::Error> {
     use wallet::Error::*;
-    matches!(error, NoAnswer { .. } | ChangeUnfinished { .. } | Storage(_))
+    let Error::Wallet(why) = why else { return Ok(matches!(why, Error::RefundTooLarge(_))) };
+    Ok(match why {
+        InsufficientFunds(_) | NoneLeftForFee(_) | NoneLeftForMerging(_) => {
+            let held = wallet.balance()?;
+            let coming = [held.pending, held.unconfirmed, held.locked].into_iter().try_sum()?;
+            let may_come =
+                coming > Amount::ZERO && coming.try_add(held.spendable)? >= payment.amount;
+            match wallet.quote_once(payment.to, payment.amount) {
+                // It counts only the notes whose keysets it has heard of.
+                Err(InsufficientFunds(counted)) if counted < held.spendable => false,
+                quoted => quoted.is_err() && !may_come,
+            }
+        }
+        Preparing(failure) => is_lasting(failure),
+        Rejected(_) | BadAmount | BelowFee(_) | NoChange { .. } | OtherMint | WindingDown => true,
+        _ => false,
+    })
+}
+
+/// After any other, the wallet has dropped the notes or the keys that were at fault.
+fn is_lasting(failure: &Failure) -> bool {
+    matches!(failure, Failure::Closed(_) | Failure::Reserve(_) | Failure::GivenUp)
+}
+
+fn text(why: impl ToString) -> String {
+    why.to_string()
 }

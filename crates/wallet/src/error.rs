@@ -72,6 +72,8 @@ pub enum Error {
     FalseProof,
     #[error("the key {0:?} belongs to another payment")]
     KeyReused(String),
+    #[error("this key was closed when its payment failed, so it pays nothing")]
+    KeyClosed(crate::Mark),
     #[error("a key or a memo is one line of up to {LABEL_BYTES_MAX} bytes, and a key is not empty")]
     BadLabel,
     #[error("nothing was cashed out: {0}")]
@@ -172,7 +174,7 @@ impl Error {
             Self::BelowFee(_) => 710,
             Self::BadAmount | Self::UnclearAmount(_) | Self::Terms(BadTerms::Amount) => 711,
             Self::Terms(_) | Self::BadLabel => 733,
-            Self::KeyReused(_) => 738,
+            Self::KeyReused(_) | Self::KeyClosed(_) => 738,
             Self::BadList(_) => 737,
             Self::CashOut(_) => 739,
             Self::Expired => 730,

@@ -40,10 +40,12 @@ pub use operation::{
 };
 pub use operations::cashing::{PaidBy, Tender};
 pub use operations::keyed::{Label, Payment, Recipient};
+pub use operations::marks::{KeyUse, Mark};
 pub use operations::pay::Delivery;
 pub use operations::pay_many::Quote;
 pub use operations::receive_many::{Offer, Takings};
 pub use operations::requests::{Order, Waiting};
+pub use operations::sales::Sale;
 pub use pasted::{AnyToken, Backup, WordsError};
 pub use progress::{Doubt, Failure, Progress, Written};
 pub use seed::{Keys, Pointer, Seed};

@@ -95,20 +95,14 @@ pub const THREAD_KEYS_MIN: usize = 4;
 /// The same for operations to decode.
 pub const THREAD_OPERATIONS_MIN: usize = 256;
 
-/// A shop's requests that share a page, and so a pointer.
+/// A shop's tokens that share a page, and so a pointer.
 pub(crate) const PAGE_REQUESTS_MAX: u16 = 1_024;
 
-/// A pointer covers only so many, if those are enough.
+/// The same for a process's first page. A restore asks about every tag in a page, and a quiet shop uses few.
 pub(crate) const SHORT_PAGE_REQUESTS: u16 = 16;
 
-/// A shop that has made so many in one page files the next page's pointer ahead.
-pub(crate) const BUSY_PAGE_REQUESTS: u16 = 128;
-
-/// How long a shop makes requests in one page.
-pub(crate) const PAGE_LIFE_S: u64 = 10;
-
-/// Pages that a shop knows to have a pointer. One that it forgets gets another.
-pub(crate) const PAGES_REMEMBERED_MAX: usize = 65_536;
+/// Tags of a key that are read at once in a search for its marks.
+pub(crate) const MARKS_PER_READ: u32 = 8;
 
 /// A payment's key, and its memo.
 pub const LABEL_BYTES_MAX: usize = 256;

@@ -154,7 +154,7 @@ impl Keys {
         Root::agreed(&self.one_time_key(payee, nonce), &payee.key)
     }
 
-    /// What the lock that pays `request` says in its slot: the salt, and the key that gives the payee the root.
+    /// What the lock or the cheque that pays `request` says in its memo: the salt, and the key that gives the payee the root.
     pub fn pointer_for_payee(&self, request: &PaymentRequest) -> Pointer {
         let (payee, nonce) = (&request.terms().payee, self.pointer_for(request).nonce);
         Pointer { key: Tag::of(&self.one_time_key(payee, nonce)), ..Pointer::to_payee(payee) }
@@ -175,19 +175,50 @@ impl Keys {
         Self { root: Zeroizing::new(blake3::derive_key("harbormint/1/slot", &slot)), federation }
     }
 
+    /// [`Self::of_slot`] for the last bytes of this address's salt. A cheque's memo is under their pad.
+    pub fn of_address(payee: &Payee) -> Self {
+        Self::of_slot(payee.federation, *payee.salt.0.last_chunk().expect("6 of 16 bytes"))
+    }
+
     /// Says in a memo which token these words have taken for a request's `tag`.
     pub fn stamp(&self, tag: Tag, token_id: Digest) -> Pointer {
         let stamp = self.derive("stamp", (tag, token_id));
         Pointer { salt: Salt(array::from_fn(|at| stamp[at])).marked(), ..Pointer::to_tag(tag) }
     }
 
-    /// The salt with which every copy of a shop reissues this token under `tag`.
-    pub(crate) fn claim_salt(&self, tag: Tag, token_id: Digest) -> Salt {
-        let salt = self.derive("claim-salt", (tag, token_id));
+    /// The salt with which a shop reissues a token for the request with this `tag`. It begins with the
+    /// token's `amount`, under a pad, since the fee hides that from whoever has only the record.
+    pub(crate) fn claim_salt(&self, tag: Tag, token_id: Digest, amount: Amount) -> Salt {
+        let mut salt = *self.derive("claim-salt", (tag, token_id));
+        let hidden = amount.0 ^ self.amount_pad(self.stamp(tag, token_id).salt);
+        salt[..8].copy_from_slice(&hidden.to_le_bytes());
         Salt(array::from_fn(|at| salt[at]))
     }
 
-    /// One round's pad for the salt of a shop's request.
+    /// The tag and the amount in the memo of such a request. Anybody can copy a memo, so check its outputs.
+    pub(crate) fn claim_in(&self, memo: Memo) -> Option<(Tag, Amount)> {
+        let Pointer { salt, key, .. } = self.read_memo(memo).filter(|it| it.salt.is_marked())?;
+        Some((key, Amount(u64::from_le_bytes(*memo.0.first_chunk()?) ^ self.amount_pad(salt))))
+    }
+
+    fn amount_pad(&self, stamp: Salt) -> u64 {
+        let pad = self.derive("claim-amount", stamp);
+        u64::from_le_bytes(array::from_fn(|at| pad[at]))
+    }
+
+    /// The address of every request that a shop on these words makes for the order with this id.
+    pub fn order_payee(&self, id: &str) -> Payee {
+        let salt = self.derive("order-id", id);
+        self.payee(Salt(array::from_fn(|at| salt[at])).marked())
+    }
+
+    /// Shows that the memo under `tag` is a mark of these words.
+    pub(crate) fn mark_seal(&self, tag: Tag) -> [u8; 8] {
+        let seal = self.derive("mark", tag);
+        array::from_fn(|at| seal[at])
+    }
+
+    /// One round's pad for a salt in a shop's page.
     pub(crate) fn order_salt_pad(&self, round: u8, half: [u8; 6]) -> Zeroizing<[u8; 32]> {
         self.derive("order-salt", (round, half))
     }

@@ -1,7 +1,7 @@
 //! A shop's side of a payment. `docs/payments.md` has the rules.
 //!
-//! A cheque or a token is *cashed* under its request's tag, of which the ledger accepts one. Every
-//! copy of the shop makes the same request for it, and so finds the same notes. That takes no counter
+//! A cheque or a token is *cashed* by a request that takes its payment request's tag, of which the ledger
+//! accepts one. Every copy of the shop can rebuild its notes from the record there. That takes no counter
 //! and writes nothing, so any number can be under way. The notes are then [swept](Wallet::sweep)
 //! into the wallet's series, many in one request.
 
@@ -17,11 +17,11 @@ use harbormint_protocol::{
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    AnyToken, Error, GenuineToken, Kind, Network, ShopRefusal, Status, Takings, Wallet,
+    AnyToken, Error, GenuineToken, Kind, Network, Pointer, ShopRefusal, Status, Takings, Wallet,
     network::aside,
     operations::{
         accounts::account_of, counters::Counters, finish::foreign, locked, pointers::pointers_of,
-        rotation::successor, search::Past,
+        rotation::successor, sales::key_of, search::Past,
     },
     plan::change::fewest,
     wallet::check_amount,
@@ -37,7 +37,7 @@ pub struct Tender {
 
 enum Form {
     Cheque(Arc<Cheque>, Request),
-    Token(Token, Inputs),
+    Token(Token),
 }
 
 /// What the ledger has under a request's tag.
@@ -89,7 +89,7 @@ impl Wallet {
         let network = &network.for_bulk();
         let (cheque, request) = match &tender.form {
             Form::Cheque(cheque, request) => (cheque.clone(), request),
-            Form::Token(token, inputs) => return self.claim(network, tender, token, inputs).await,
+            Form::Token(token) => return self.claim(network, tender, token).await,
         };
         // Only this very request cashes the cheque, so its refusal is the last word.
         let signatures = match network.submit(request).await? {
@@ -97,6 +97,8 @@ impl Wallet {
             Answer::Refused(refusal) => {
                 return Ok(Err(match refusal.fact.conflict {
                     Conflict::TagUsed => ShopRefusal::Late,
+                    // A refusal names one conflict, and the request may be paid as well.
+                    _ if network.has_record(tender.payee.tag()).await? => ShopRefusal::Late,
                     Conflict::InputSpent => ShopRefusal::Spent,
                     _ => ShopRefusal::Stale,
                 }));
@@ -105,7 +107,7 @@ impl Wallet {
         let terms = request.terms.clone();
         let unblind = move || locked::unblind(cheque.payee, &cheque.secrets(), &terms, &signatures);
         let token = AnyToken::Locked(aside(unblind).await?);
-        Ok(Ok(Takings { key: key_of(tender), token, fee: Amount::ZERO }))
+        Ok(Ok(Takings { key: key_of(&tender.payee), token, fee: Amount::ZERO }))
     }
 
     /// Asks the ledger what has paid the request that `tender` is for.
@@ -117,42 +119,31 @@ impl Wallet {
         let network = &network.for_bulk();
         Ok(match network.find(&[tender.payee.tag()], None).await?.pop().flatten() {
             None => PaidBy::Nothing,
-            Some(record) if self.is_cashed_in(network, tender, &record).await? => PaidBy::This,
+            Some(record) if self.cashed_under(network, tender, &record).await?.is_some() => {
+                PaidBy::This
+            }
             Some(_) => PaidBy::Another,
         })
     }
 
-    /// Whether any copy of the shop has cashed a payment of each of these requests.
-    pub async fn are_paid(
-        &self,
-        network: &Network<impl Mint, impl Accounts + Reserve>,
-        requests: &[PaymentRequest],
-    ) -> Result<Vec<bool>, Error> {
-        let tags = Vec::from_iter(requests.iter().map(|it| it.terms().payee.tag()));
-        Ok(network.for_bulk().find(&tags, None).await?.iter().map(Option::is_some).collect())
-    }
-
-    /// Whether the `record` under its request's tag is that of `tender`, in whichever keyset.
-    async fn is_cashed_in(
+    /// If the `record` under its request's tag is that of `tender`, in whichever keyset, this is its first tag.
+    async fn cashed_under(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         tender: &Tender,
         record: &Record,
-    ) -> Result<bool, Error> {
+    ) -> Result<Option<Tag>, Error> {
         let (payee, tag) = (tender.payee, tender.payee.tag());
-        Ok(match &tender.form {
-            Form::Cheque(_, request) => record.acceptance.id == request.id(payee.federation),
-            Form::Token(_, inputs) if record.inputs_digest == inputs.digest() => true,
-            // A second tag changes the digest. A cheque can copy the memo, but not the outputs.
-            Form::Token(..) => {
-                let accepted = vec![(tag, record.acceptance.position)];
-                let stamp = self.keys.stamp(tag, tender.token_id).salt;
-                pointers_of(network, &self.keys, accepted).await?[0]
-                    .is_some_and(|it| it.salt == stamp)
-                    && Past::payment(payee, tag, record.clone())
-                        .is_claim_by(&self.federation, &self.keys)
-            }
-        })
+        if let Form::Cheque(_, request) = &tender.form {
+            return Ok((record.acceptance.id == request.id(payee.federation)).then_some(tag));
+        }
+        let memo =
+            pointers_of(network, &self.keys, vec![(tag, record.acceptance.position)]).await?[0];
+        let stamped = memo.filter(|it| it.salt == self.keys.stamp(tag, tender.token_id).salt);
+        // A cheque can copy the memo, but not the outputs.
+        Ok(stamped.map(|it| it.key).filter(|first| {
+            Past::payment(payee, *first, record.clone()).is_claim_by(&self.federation, &self.keys)
+        }))
     }
 
     /// The guardians give no final answer to a request that is not valid, so this makes all their checks.
@@ -180,35 +171,35 @@ impl Wallet {
         token.notes.sort_unstable_by_key(|owned| owned.note.serial);
         let amount = GenuineToken::verify(&self.federation, token.clone())?.amount();
         check_amount(amount)?;
-        let (tag, token_id) = (payee.tag(), token.id());
-        let salt = self.keys.claim_salt(tag, token_id);
-        let memo = self.keys.memo(salt, Some(self.keys.stamp(tag, token_id)));
-        let inputs = Inputs::WithMemo(token.plain_notes(), salt, memo);
-        Ok(Tender { payee, form: Form::Token(token, inputs), amount, token_id })
+        Ok(Tender { payee, amount, token_id: token.id(), form: Form::Token(token) })
     }
 
-    /// Reissues a token under its request's tag, behind a pointer or as its own.
+    /// Reissues a token by a request with two tags: that of its payment request, and one that a restore finds.
     async fn claim(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         tender: &Tender,
         token: &Token,
-        inputs: &Inputs,
     ) -> Result<Result<Takings, ShopRefusal>, Error> {
-        let Some(_turn) = self.point_to_page(network, tender.payee.salt).await? else {
-            let claimed = self.submit_claim(network, tender, (token, inputs), None).await?;
-            return Ok(claimed.expect("it has no second tag"));
+        let own = self.keys.payee_key(tender.payee.salt);
+        let _turn = loop {
+            let in_page = match self.next_in_page(network).await? {
+                Ok(key) => key,
+                Err(turn) => break turn,
+            };
+            match self.submit_claim(network, (tender, token), [&in_page, &own]).await? {
+                Some(claimed) => return Ok(claimed),
+                None => self.leave_pages(),
+            }
         };
-        // With no note to file a pointer, the request takes a counter's tag as its second.
-        let Inputs::WithMemo(notes, salt, memo) = inputs else { return Err(foreign()) };
+        // With no note to file a page's pointer, the request takes a counter's tag, and is its own pointer.
         loop {
             let counter =
                 self.begin_several(|| Ok(self.store.count(Counters::take_contested)?))?;
             let key = self.keys.tag(counter);
-            let inputs = Inputs::WithSecondTag(notes.clone(), *salt, *memo, Tag::of(&key));
-            let claimed = self.submit_claim(network, tender, (token, &inputs), Some(&key)).await?;
+            let claimed = self.submit_claim(network, (tender, token), [&own, &key]).await?;
             // A copy's request may have paid, and left the counter free.
-            if network.find(&[Tag::of(&key)], None).await?.iter().any(Option::is_some) {
+            if network.has_record(Tag::of(&key)).await? {
                 self.begin_several(|| {
                     Ok(self.store.count_with(counter, Counters::mark_recorded)?)
                 })?;
@@ -222,38 +213,36 @@ impl Wallet {
         }
     }
 
-    /// `None` means that the mint may have refused it for its `second` tag.
+    /// One of the two keys is that of the payment request. `None` means that the other's tag may be taken.
     async fn submit_claim(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
-        tender: &Tender,
-        (token, inputs): (&Token, &Inputs),
-        second: Option<&SigningKey>,
+        (tender, token): (&Tender, &Token),
+        [first, second]: [&SigningKey; 2],
     ) -> Result<Option<Result<Takings, ShopRefusal>>, Error> {
-        let (tag, tag_key) = (tender.payee.tag(), self.keys.payee_key(tender.payee.salt));
+        let Tender { ref payee, amount, token_id, .. } = *tender;
+        let (tag, salt) = (payee.tag(), self.keys.claim_salt(payee.tag(), token_id, amount));
+        let pointer = Pointer { key: Tag::of(first), ..self.keys.stamp(tag, token_id) };
+        let memo = self.keys.memo(salt, Some(pointer));
+        let inputs = Inputs::WithSecondTag(token.plain_notes(), salt, memo, Tag::of(second));
         let (mut keyset, mut is_closed) = (self.federation.active_keyset().id(), false);
         let is_tag_free = loop {
             let fee = self.federation.keyset(keyset).ok_or_else(foreign)?.note_fee();
-            let notes = if is_closed { Vec::new() } else { fewest(tender.amount, fee) };
-            let (terms, secrets) = self.claim_terms(tender, inputs.digest(), keyset, notes).await;
-            let keys = [&tag_key].into_iter().chain(token.notes.iter().map(|owned| &owned.key));
-            let request =
-                Request::signed(self.federation.id(), inputs.clone(), terms, keys.chain(second));
+            let notes = if is_closed { Vec::new() } else { fewest(amount, fee) };
+            let (terms, secrets) =
+                self.claim_terms((pointer.key, amount), inputs.digest(), keyset, notes).await;
+            let keys = token.notes.iter().map(|owned| &owned.key);
+            let keys = [first].into_iter().chain(keys).chain([second]);
+            let request = Request::signed(self.federation.id(), inputs.clone(), terms, keys);
             let conflict = match network.submit(&request).await? {
                 Answer::Issued(issued) => {
-                    return self
-                        .keep_claim(tender, request.summary(), secrets, issued)
-                        .await
-                        .map(|takings| Some(Ok(takings)));
+                    let kept = self.keep_claim((payee, amount), request.summary(), secrets, issued);
+                    return Ok(Some(Ok(kept.await?)));
                 }
                 Answer::Refused(refusal) => refusal.fact.conflict,
             };
             match (conflict, successor(&self.federation, keyset)) {
-                (Conflict::TagUsed, _)
-                    if second.is_some() && network.find(&[tag], None).await?[0].is_none() =>
-                {
-                    return Ok(None);
-                }
+                (Conflict::TagUsed, _) if !network.has_record(tag).await? => return Ok(None),
                 (Conflict::TagUsed, _) => break false,
                 (Conflict::InputSpent, _) => {
                     let spent = network.which_are_spent(inputs.notes()).await?;
@@ -264,36 +253,45 @@ impl Wallet {
                     (keyset, is_closed) = (next, false);
                 }
                 (Conflict::KeysetClosed, None) if !is_closed => is_closed = true,
-                _ => break true,
+                _ => break !network.has_record(tag).await?,
             }
         };
         if is_tag_free {
             return Ok(Some(Err(ShopRefusal::Spent)));
         }
-        // It may have been cashed before the mint's keys changed.
+        // An earlier try may have cashed it, under another tag or in another keyset.
         let record = network.record(tag).await?;
-        if !self.is_cashed_in(network, tender, &record).await? {
-            return Ok(Some(Err(ShopRefusal::Late)));
-        }
-        let (terms, secrets) = self
-            .claim_terms(tender, record.inputs_digest, record.keyset, record.denominations)
-            .await;
-        let summary = Summary { inputs_digest: record.inputs_digest, terms };
+        Ok(Some(match self.cashed_under(network, tender, &record).await? {
+            Some(first) => Ok(self.collect_claim(network, (payee, amount), first, record).await?),
+            None => Err(ShopRefusal::Late),
+        }))
+    }
+
+    /// The notes of the accepted claim with this `first` tag, for a token that has paid `amount` to `payee`.
+    pub(crate) async fn collect_claim(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        (payee, amount): (&Payee, Amount),
+        first: Tag,
+        Record { inputs_digest, keyset, denominations, .. }: Record,
+    ) -> Result<Takings, Error> {
+        let (terms, secrets) =
+            self.claim_terms((first, amount), inputs_digest, keyset, denominations).await;
+        let summary = Summary { inputs_digest, terms };
         let issued = network.collect(&summary).await?;
-        self.keep_claim(tender, summary, secrets, issued).await.map(|takings| Some(Ok(takings)))
+        self.keep_claim((payee, amount), summary, secrets, issued).await
     }
 
     /// With no `notes`, all of the token is paid to a fresh account of the shop's, which is free.
     async fn claim_terms(
         &self,
-        tender: &Tender,
+        (tag, amount): (Tag, Amount),
         digest: Digest,
         keyset: KeysetId,
         mut notes: Vec<Denomination>,
     ) -> (Terms, Vec<OutputSecret>) {
-        let tag = tender.payee.tag();
         let account = || account_of(&self.keys.payout(digest));
-        let payout = notes.is_empty().then(|| Payout { account: account(), amount: tender.amount });
+        let payout = notes.is_empty().then(|| Payout { account: account(), amount });
         notes.sort_unstable();
         let secrets = self.keys.claimed(tag, digest, notes);
         let blind = move || {
@@ -305,18 +303,18 @@ impl Wallet {
 
     async fn keep_claim(
         &self,
-        tender: &Tender,
+        (payee, amount): (&Payee, Amount),
         Summary { inputs_digest, terms }: Summary,
         secrets: Vec<OutputSecret>,
         Issued { receipt, signatures, .. }: Issued,
     ) -> Result<Takings, Error> {
-        let (key, fee) = (key_of(tender), tender.amount.try_sub(terms.amount()?)?);
+        let (key, fee) = (key_of(payee), amount.try_sub(terms.amount()?)?);
         // A payout leaves nothing to sweep, so it is a line of the history by itself.
         if terms.payout.is_some() {
             self.begin_several(|| match self.store.taker(key)? {
                 Some(_) => Ok(()),
                 None => self
-                    .add(Kind::Receive, tender.amount, |op| {
+                    .add(Kind::Receive, amount, |op| {
                         (op.receipts, op.status) = (vec![receipt], Status::Done);
                         self.note_payout(inputs_digest, terms.payout)?;
                         Ok(self.store.add_whole_token(key, op.number, &[])?)
@@ -331,10 +329,4 @@ impl Wallet {
         let token = Token { federation: self.federation.id(), notes, root: None };
         Ok(Takings { key, token: AnyToken::Open(token), fee })
     }
-}
-
-/// A tag has one payment, so it names what is swept.
-fn key_of(tender: &Tender) -> Digest {
-    let Tag(bytes) = tender.payee.tag();
-    Digest(bytes)
 }

@@ -10,7 +10,7 @@ use harbormint_reserve::{Accounts, Reserve};
 use harbormint_transport::http::proxy::Proxy;
 
 use crate::{
-    Error, Kind, Network, Operation, Status, Wallet, Written,
+    Error, Keys, Kind, Network, Operation, Status, Wallet, Written,
     operations::{keyed::Purpose, search::RebuiltLock},
     plan::change::price,
     wallet::worth,
@@ -116,7 +116,9 @@ impl Wallet {
         let PaymentTerms { payee, amount, .. } = *request.terms();
         notes.sort_unstable_by_key(|note| note.serial);
         let (salt, root) = (Salt(self.store.host.random()), self.keys.root_of(request));
-        let (keyset, memo) = (self.federation.active_keyset().id(), self.keys.memo(salt, None));
+        let keyset = self.federation.active_keyset().id();
+        // A shop that is lost before it has swept the cheque gets the root from this.
+        let memo = Keys::of_address(&payee).memo(salt, Some(self.keys.pointer_for_payee(request)));
         // A request's id covers no witness, so any will do until there is an id to sign.
         let unsigned = root.tag_key().sign(&[0; 32]);
         let witnessed = notes.iter().map(|note| (*note, unsigned)).collect();

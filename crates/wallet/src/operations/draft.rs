@@ -137,6 +137,8 @@ impl Wallet {
         witnesses.extend(self.witnesses(inputs.notes(), id)?);
         if let (Some(second), Kind::Lock(payee)) = (inputs.second_tag(), operation.kind) {
             witnesses.push(slot_key(&payee, second)?.1.sign(&id.0));
+        } else if inputs.second_tag().is_some() && operation.kind == Kind::Change {
+            witnesses.push(self.key_tag(operation)?.ok_or_else(foreign)?.sign(&id.0));
         } else if inputs.second_tag().is_some() && place != Place::Fixed {
             witnesses.push(self.return_key_for(inputs.notes())?.ok_or_else(foreign)?.sign(&id.0));
         } else if inputs.second_tag().is_some() {
@@ -175,6 +177,9 @@ impl Wallet {
             (kind, Place::Fixed) if kind.is_payment() => self.key_memo(operation)?,
             _ => inputs.memo().and_then(|memo| self.keys.read_memo(memo)),
         };
+        if let (Kind::Change, Some(marked)) = (operation.kind, inputs.second_tag()) {
+            return Ok(Inputs::WithSecondTag(notes, salt, self.keys.memo(salt, pointer), marked));
+        }
         let mut is_restoring = matches!(operation.kind, Kind::Restore(_));
         for note in &notes {
             is_restoring |= self.store.exposure(note.serial)? == Exposure::OtherDevice;

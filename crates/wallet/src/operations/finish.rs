@@ -499,6 +499,11 @@ async fn outcome(
                 return Ok(Outcome::SlotTaken);
             }
         }
+        if let (Kind::Change, Some(marked)) = (kind, request.inputs.second_tag())
+            && network.has_record(marked).await?
+        {
+            return Ok(Outcome::Taken(spent));
+        }
         if !is_fixed && !kind.is_payment() {
             return Ok(Outcome::TagUsed);
         }

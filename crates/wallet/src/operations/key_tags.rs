@@ -148,7 +148,11 @@ impl Wallet {
         let (mut filed, mut tag) = (Filed { index: free.index, requests: Vec::new() }, free.tag);
         while let Some(found) = record {
             let memo = pointers_of(network, &self.keys, vec![(tag, found.acceptance.position)]);
-            let past = Past::outside(&self.federation, &self.keys, (tag, found), memo.await?[0]);
+            let memo = memo.await?[0];
+            if let Some(mark) = memo.and_then(|it| self.keys.mark_in(tag, it)) {
+                return Err(Error::KeyClosed(mark));
+            }
+            let past = Past::outside(&self.federation, &self.keys, (tag, found), memo);
             let past = past.ok_or_else(foreign)?;
             // A token is followed by another payment only if it was taken back.
             if filed.requests.pop_if(|it| it.record.acceptance.payout.is_none()).is_some() {

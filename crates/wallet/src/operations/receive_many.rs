@@ -11,8 +11,8 @@ use harbormint_reserve::{Accounts, Reserve};
 use rayon::prelude::*;
 
 use crate::{
-    AnyToken, Error, GenuineToken, Kind, Network, Operation, RestoreStep, Wallet,
-    limits::AMOUNT_MAX, store::State, wallet::check_amount,
+    AnyToken, Error, GenuineToken, Kind, Network, Operation, Wallet, limits::AMOUNT_MAX,
+    store::State, wallet::check_amount,
 };
 
 /// A token, and what it is to pay.
@@ -87,10 +87,28 @@ impl Wallet {
     ) -> Result<(), Error> {
         let mut pending = self.pending()?;
         pending.retain(|it| {
-            matches!(it.kind, Kind::Receive | Kind::Restore(RestoreStep::Reissuing { .. }))
+            matches!(it.kind, Kind::Receive | Kind::Restore(_)) && it.kind != Kind::SEARCHING
         });
         let numbers = pending.iter().map(|it| it.number).collect();
         self.finish_in_turn(&network.for_bulk(), numbers).await.map(drop)
+    }
+
+    /// Finishes what is pending and has no call of its own to carry it on, such as a deposit that a command
+    /// has left, or a payment whose caller has forgotten it. It may run beside other calls.
+    pub async fn resume_others(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<(), Error> {
+        let mut outcome = Ok(());
+        for Operation { number, kind, .. } in self.pending()? {
+            if !matches!(kind, Kind::Receive | Kind::Restore(_) | Kind::Change) {
+                // `pay_once` may be at work on it, and holds the turn until it has ended.
+                let _turn = self.spending.lock().await;
+                let operation = self.operation(number)?.ok_or(Error::NoToken(number))?;
+                outcome = outcome.and(self.finish(network, operation).await.map(drop));
+            }
+        }
+        outcome
     }
 
     /// Lets go of the tokens of `operation` that have a note which is `doomed`, if they go whole.

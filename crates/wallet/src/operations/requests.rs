@@ -2,8 +2,8 @@
 
 use harbormint_crypto::ed25519::Signature;
 use harbormint_protocol::{
-    Amount, Digest, LockedToken, NoticeId, PaymentEvidence, PaymentProof, PaymentRequest,
-    PaymentTerms,
+    Amount, Digest, LockedToken, NoticeId, Payee, PaymentEvidence, PaymentProof, PaymentRequest,
+    PaymentTerms, Salt,
 };
 
 use crate::{Error, Kind, Wallet, Written, ownership::NO_NOTICE};
@@ -58,8 +58,16 @@ impl Wallet {
 
     /// Makes a shop's request, whose cheque or token is to be posted to `url`, and then
     /// [cashed](Self::cash). The caller keeps it.
+    ///
+    /// An order's `id`, unless it is empty, fixes [its address](Self::order_payee) and so its tag. The ledger
+    /// takes one payment for all the requests that these words ever make with that id.
     pub fn request_at(&self, order: Order, url: &str) -> Result<PaymentRequest, Error> {
         self.sign_request(order, Some(url.into()))
+    }
+
+    /// The address in [`Self::request_at`] for the order with this id.
+    pub fn order_payee(&self, id: &str) -> Payee {
+        self.keys.order_payee(id)
     }
 
     /// The payee's word that a token has paid its `request`. Give it only once that is swept.
@@ -117,8 +125,11 @@ impl Wallet {
         deliver_to: Option<String>,
     ) -> Result<PaymentRequest, Error> {
         self.check_outlasts_fees(amount, 1)?;
-        let salt =
-            if deliver_to.is_some() { self.next_shop_salt() } else { self.next_salt_in_person()? };
+        let salt = match deliver_to {
+            None => self.next_salt_in_person()?,
+            Some(_) if id.is_empty() => Salt(self.store.host.random()).marked(),
+            Some(_) => self.order_payee(&id).salt,
+        };
         let terms =
             PaymentTerms { payee: self.keys.payee(salt), amount, id, memo, expires, deliver_to };
         Ok(PaymentRequest::sign(terms, &self.keys.payee_key(salt))?)

@@ -198,10 +198,14 @@ function inputsOf({ secrets }: Context, operation: Operation, recipe: Recipe): I
       signature,
     }))
     .sort((a, b) => (a.serial < b.serial ? -1 : 1));
-  if (operation.kind === "lock" && operation.request && recipe.fixed && slotTurn < SLOT_TAGS) {
+  const isCheque = operation.step === "signing";
+  const fillsSlot = operation.kind === "lock" && slotTurn < SLOT_TAGS;
+  if ((isCheque || fillsSlot) && operation.request && recipe.fixed) {
+    // This gives the root to a payee that has lost all but its words.
     const { terms } = operation.request;
     const slot = Secrets.ofSlot(terms.payee);
     const memo = memoOf(slot, salt, { salt: terms.payee.salt, key: secrets.oneTimeKey(terms) });
+    if (isCheque) return { kind: "withMemo", value: { notes, salt, memo } };
     const tag = publicKey(slot.tag(slotTurn));
     return { kind: "withSecondTag", value: { notes, salt, memo, tag } };
   }

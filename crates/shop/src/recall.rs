@@ -1,0 +1,146 @@
+//! Asking the ledger about payments that the books may lack.
+//!
+//! Books may be a backup or a disk's image without knowing it, and a payer who has had its answer does not
+//! come back. So the shop asks about each open order when it starts, and about each id that is new to it.
+
+use std::sync::Arc;
+
+use harbormint_protocol::{Amount, Payee, PaymentRequest};
+use harbormint_wallet::{self as wallet, Kind, Progress};
+use rusqlite::Connection;
+use tokio::{
+    sync::{Semaphore, oneshot},
+    time::timeout,
+};
+
+use crate::{
+    error::Error,
+    limits::{BATCH_TOKENS_MAX, PATIENCE, RECALLS_AT_ONCE_MAX},
+    orders::{self, Order, Status},
+    shop::{Paid, Questions, Shop, Stage, insist},
+};
+
+/// Finishes a restore of the wallet, and then records which of the `open` orders are paid.
+pub async fn catch_up(shop: &Arc<Shop>, open: Vec<PaymentRequest>) -> Result<(), Error> {
+    insist("the wallet's restore is waiting", || finish_restore(shop)).await;
+    shop.stage.send_replace(Stage::Asking);
+    for requests in open.chunks(BATCH_TOKENS_MAX) {
+        let payees = Vec::from_iter(requests.iter().map(|it| it.terms().payee));
+        let found = insist("open orders are waiting", || find(shop, &payees)).await;
+        let found = Vec::from_iter(requests.iter().cloned().zip(found));
+        let recorded = shop.with_books(move |shop, books| {
+            let mut paid = found.into_iter().filter_map(|(it, paid)| Some((it, paid?)));
+            paid.try_for_each(|(it, paid)| orders::record_payment(shop, books, &it, paid))
+        });
+        recorded.await?;
+    }
+    shop.stage.send_replace(Stage::Current);
+    Ok(())
+}
+
+/// Records the open orders that the wallet has swept, which takes no network. Returns the others.
+pub fn open_orders(shop: &Shop, books: &Connection) -> Result<Vec<PaymentRequest>, Error> {
+    let mut open = Vec::new();
+    for request in orders::open(books)? {
+        match shop.wallet.sweep_of(&request.terms().payee)? {
+            None => open.push(request),
+            operation => {
+                orders::record_payment(
+                    shop,
+                    books,
+                    &request,
+                    Paid { operation, ..Paid::default() },
+                )?;
+            }
+        }
+    }
+    Ok(open)
+}
+
+/// The order with this id. If the books lack it and the ledger has its payment, they get it.
+pub async fn order(shop: &Arc<Shop>, id: &str) -> Result<Order, Error> {
+    let read = || {
+        let id = id.to_owned();
+        shop.with_books(move |shop, books| orders::get(shop, books, &id))
+    };
+    match read().await {
+        Ok(order) if order.status == Status::Open && !shop.has_reached(Stage::Current) => {
+            shop.reach(Stage::Current).await?;
+            read().await
+        }
+        Err(Error::NotFound(_)) => {
+            let paid = payment(shop, shop.wallet.order_payee(id)).await?;
+            let Some(paid @ Paid { amount: Some(amount), .. }) = paid else { return read().await };
+            let id = id.to_owned();
+            shop.with_books(move |shop, books| orders::recover(shop, books, &id, amount, paid))
+                .await
+        }
+        read => read,
+    }
+}
+
+/// [`order`], which must be paid. Release 0.5 may have called one expired or cancelled whose money it had.
+pub async fn order_to_refund(shop: &Arc<Shop>, id: &str) -> Result<(), Error> {
+    let Order { status, request, .. } = order(shop, id).await?;
+    if let (Status::Expired | Status::Cancelled, Ok(request)) =
+        (status, request.parse::<PaymentRequest>())
+        && let Some(paid) = payment(shop, request.terms().payee).await?
+    {
+        return shop
+            .with_books(move |shop, books| orders::record_payment(shop, books, &request, paid))
+            .await;
+    }
+    (status == Status::Paid).then_some(()).ok_or(Error::OrderIs(status.name()))
+}
+
+/// What has paid the request with this address. Its money is swept when this returns.
+pub async fn payment(shop: &Shop, payee: Payee) -> Result<Option<Paid>, Error> {
+    let (answer, answered) = oneshot::channel();
+    shop.cashier.questions.send((payee, answer)).or(Err(Error::Stopping))?;
+    timeout(PATIENCE, answered).await.ok().and_then(Result::ok).ok_or(Error::NotYetKnown)
+}
+
+/// Answers [`payment`]. A question is asked at once while the shop is quiet, and those that wait share a call.
+pub async fn answer(shop: Arc<Shop>, Questions(mut queue): Questions) -> Result<(), Error> {
+    let slots = Arc::new(Semaphore::new(RECALLS_AT_ONCE_MAX));
+    loop {
+        let (slot, shop, mut batch) =
+            (slots.clone().acquire_owned().await, shop.clone(), Vec::new());
+        if queue.recv_many(&mut batch, BATCH_TOKENS_MAX).await == 0 {
+            return Err(Error::Stopping);
+        }
+        batch.retain(|(_, answer)| !answer.is_closed());
+        tokio::spawn(async move {
+            let (payees, answers): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+            let found = find(&shop, &payees).await.unwrap_or_default();
+            answers.into_iter().zip(found).for_each(|(answer, paid)| _ = answer.send(paid));
+            drop(slot);
+        });
+    }
+}
+
+/// An order is paid only once the shop has the money, so this sweeps what a lost copy has only cashed.
+pub async fn find(shop: &Shop, payees: &[Payee]) -> Result<Vec<Option<Paid>>, wallet::Error> {
+    let mut sales = shop.wallet.find_sales(&shop.network(), payees).await?;
+    let takings = Vec::from_iter(sales.iter_mut().flatten().filter_map(|it| it.takings.take()));
+    futures::future::join_all(takings.into_iter().map(|it| shop.sweep(it))).await;
+    let paid = |payee, amount: Option<Amount>| {
+        Ok(Paid { amount, token_id: None, operation: shop.wallet.sweep_of(payee)? })
+    };
+    let each = payees.iter().zip(sales);
+    each.map(|(payee, sale)| sale.map(|it| paid(payee, it.amount)).transpose()).collect()
+}
+
+/// Until its search has ended, the wallet knows neither its money nor its counters.
+async fn finish_restore(shop: &Shop) -> Result<(), wallet::Error> {
+    let is_restore = |it: &wallet::Operation| matches!(it.kind, Kind::Restore(_));
+    while let Some(restore) = shop.wallet.pending()?.into_iter().find(is_restore) {
+        let network = shop.network();
+        if let Progress::Pending { why, .. } =
+            shop.wallet.carry_through(&network, restore.number).await?
+        {
+            return Err(why);
+        }
+    }
+    shop.keep_amendments()
+}

@@ -1,0 +1,140 @@
+//! Finding what has paid a shop's requests, with nothing but its words and their addresses.
+//!
+//! Between its cashing and its sweep, a payment's money lies outside the wallet's series. Its record and its
+//! memo are enough to collect it, so a shop that has lost its store needs nothing from the payer.
+
+use harbormint_client::Mint;
+use harbormint_protocol::{
+    Amount, Denomination, Digest, Memo, OutputSecret, Payee, Record, Root, Serial, Tag,
+};
+use harbormint_reserve::{Accounts, Reserve};
+
+use crate::{
+    AnyToken, Error, Keys, Network, Takings, Wallet,
+    limits::AMOUNT_MAX,
+    network::at_once,
+    operations::search::{Past, RebuiltLock},
+    plan::change::fewest,
+};
+
+/// The payment that the ledger has under the tag of a shop's request.
+pub struct Sale {
+    /// What the payer has paid. The record of a token that release 0.5 has cashed does not say.
+    pub amount: Option<Amount>,
+    /// Its notes, if nobody has swept them.
+    pub takings: Option<Takings>,
+}
+
+/// What a record's new notes follow from.
+enum Origin {
+    /// A token, which the shop has reissued under this tag.
+    Claim(Tag),
+    /// A cheque. One from release 0.5 does not tell its root.
+    Cheque(Option<Root>),
+}
+
+struct Filed {
+    payee: Payee,
+    past: Past,
+    origin: Origin,
+    amount: Option<Amount>,
+}
+
+impl Wallet {
+    /// What any copy of the shop has cashed for each of these addresses. [Sweep](Self::sweep) any takings.
+    pub async fn find_sales(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        payees: &[Payee],
+    ) -> Result<Vec<Option<Sale>>, Error> {
+        let network = &network.for_bulk();
+        let records = network.find(&Vec::from_iter(payees.iter().map(Payee::tag)), None).await?;
+        let paid =
+            payees.iter().zip(&records).filter_map(|(it, record)| Some((*it, record.clone()?)));
+        let paid = Vec::from_iter(paid);
+        let places = Vec::from_iter(paid.iter().map(|(it, by)| (it.tag(), by.acceptance.position)));
+        let memos = network.memos(&places).await?;
+        let filed =
+            paid.into_iter().zip(memos).map(|((it, by), memo)| self.read_sale(it, by, memo));
+        let filed = filed.collect::<Result<Vec<_>, _>>()?;
+        let telltales = Vec::from_iter(filed.iter().map(|it| self.largest_note(it)));
+        let spent = network.spent_of(Vec::from_iter(telltales.iter().flatten().copied())).await?;
+        let each = filed.into_iter().zip(telltales).map(|(filed, telltale)| {
+            self.collect_sale(network, filed, telltale.is_some_and(|it| !spent.contains(&it)))
+        });
+        let mut sales = at_once(each).await?.into_iter();
+        Ok(records.iter().map(|record| record.as_ref().and_then(|_| sales.next())).collect())
+    }
+
+    /// The operation in this wallet's history that sweeps the payment for `payee`.
+    pub fn sweep_of(&self, payee: &Payee) -> Result<Option<u64>, Error> {
+        Ok(self.store.taker(key_of(payee))?)
+    }
+
+    fn read_sale(&self, payee: Payee, record: Record, memo: Option<Memo>) -> Result<Filed, Error> {
+        if let Some((tag, amount)) = memo.and_then(|it| self.keys.claim_in(it))
+            && let past = Past::payment(payee, tag, record.clone())
+            && past.is_claim_by(&self.federation, &self.keys)
+        {
+            let amount = amount.min(AMOUNT_MAX);
+            let mut notes = fewest(amount, self.fee_of(record.keyset));
+            notes.sort_unstable();
+            let amount = match record.acceptance.payout {
+                Some(payout) => Some(payout.amount),
+                None => Some(amount).filter(|_| notes == record.denominations),
+            };
+            return Ok(Filed { payee, past, origin: Origin::Claim(tag), amount });
+        }
+        let pointer = memo.and_then(|it| Keys::of_address(&payee).read_memo(it));
+        let payer = pointer.and_then(|it| it.payee(payee.federation));
+        let root = (payer.filter(|it| it.salt == payee.salt))
+            .map(|it| Root::agreed(&self.keys.payee_key(payee.salt), &it.key));
+        let past = Past::payment(payee, payee.tag(), record);
+        Ok(Filed { payee, amount: Some(past.amount()?), past, origin: Origin::Cheque(root) })
+    }
+
+    /// A sweep takes all notes of a payment or none, so one tells.
+    fn largest_note(&self, Filed { payee, past, origin, .. }: &Filed) -> Option<Serial> {
+        let Record { inputs_digest: digest, keyset, ref denominations, .. } = past.record;
+        let notes: Vec<Denomination> = denominations.clone();
+        match origin {
+            Origin::Claim(tag) => {
+                self.keys.claimed(*tag, digest, notes).last().map(OutputSecret::serial)
+            }
+            Origin::Cheque(root) => {
+                Some((*root)?.locked(payee, digest, keyset, notes).last()?.serial())
+            }
+        }
+    }
+
+    async fn collect_sale(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        Filed { payee, past, origin, amount }: Filed,
+        is_unspent: bool,
+    ) -> Result<Sale, Error> {
+        let takings = match origin {
+            Origin::Claim(tag) if is_unspent => {
+                let paid = amount.unwrap_or(past.amount()?);
+                Some(self.collect_claim(network, (&payee, paid), tag, past.record).await?)
+            }
+            Origin::Cheque(Some(root)) if is_unspent => {
+                match RebuiltLock::from_root(&self.federation, &past, payee, &root).await {
+                    Some(lock) => {
+                        let token = AnyToken::Locked(lock.collect(network).await?.0);
+                        Some(Takings { key: key_of(&payee), token, fee: Amount::ZERO })
+                    }
+                    None => None,
+                }
+            }
+            _ => None,
+        };
+        Ok(Sale { amount, takings })
+    }
+}
+
+/// A tag has one payment, so it names what is swept.
+pub(crate) fn key_of(payee: &Payee) -> Digest {
+    let Tag(bytes) = payee.tag();
+    Digest(bytes)
+}
