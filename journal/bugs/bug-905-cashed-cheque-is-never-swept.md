@@ -1,6 +1,6 @@
 # Bug 905: a shop calls an order paid, and lacks its money
 
-**Mended, but for [a payer who never comes back](#what-is-left).** The probe's `shop_through_disasters` found it on `644b9cc1`, with seed 508413, in one of its three runs.
+**Mended, but for [a payer with release 0.5 who never comes back](#what-is-left).** The probe's `shop_through_disasters` found it on `644b9cc1`, with seed 508413, in one of its three runs.
 
 Two wallets raced to pay an order of 125. The shop was killed, and started on an image of its folder from before that order.
 In the end the shop's books called the order `paid`, and one payer held a proof. But the shop's words found 2,903, where its payers had proofs for 3,028.
@@ -31,9 +31,21 @@ The shop cannot mend this alone. A cheque's memo is under the payer's pad, and t
 `a_shop_that_says_late_just_before_its_own_cashing_gets_the_money` and its two twins in `web/test/paid-once.test.ts` order the cashing just after the shop's `late`. Without the fix each leaves the shop with nothing.
 They use the wallets' side of a shop, and not `harbormint shop`. `a_restored_shop_owns_to_each_payment_takes_no_second_one_and_keeps_its_open_orders` has that program take a repeated cheque for an order that it lacks.
 
+## A payer who never comes back
+
+A second delivery needs the payer. So a cheque's memo now gives the payee the root, in both wallets: it is the memo that a lock in person leaves in its slot.
+Whenever the shop finds a record under an order's tag, it rebuilds the notes from that memo, and sweeps them if they are unspent. Only then is the order `paid` (`crates/wallet/src/operations/sales.rs`). It does the same for a token.
+
+The tests are `a_cheque_that_a_lost_shop_has_only_cashed_is_swept_without_its_payer`, and `a cheque's memo gives its shop the root` for the web wallet. The cheque's format is the same, and it costs no request.
+
 ## What is left
 
-The shop still takes a record under the tag for a payment. If its folder is lost before the sweep and the payer never delivers again, the order reads `paid` without its money.
-That payer has lost its device or restored its words elsewhere, or has given the shop up with a second `take-back`, or is a web wallet that had no answer for 30 days. To end that too, the cheque's memo would have to give the payee its root.
+A cheque of release 0.5 has no such memo, and the shop still takes its record for a payment. If the shop is lost before the sweep and that payer never delivers again, the order reads `paid` without its money.
 
-An open token has no such second delivery. A restore of the shop's words finds that by its page's pointer.
+| Option | Why not |
+|---|---|
+| Refusing such cheques | Wallets of 0.5 could pay no shop. |
+| Calling such an order unpaid | The ledger does not show whether it was swept, and nearly all were. |
+| Filing the root as a mark before the cashing | Anybody could spend the shop's fees with spent cheques, and an empty shop has no note for it. |
+
+A printed code's order has a random id. If it is cashed after the backup and the shop is lost before the sweep, the shop has never called it `paid`, and cannot ask for it. Only its payer's second delivery brings that money.

@@ -6,12 +6,12 @@ import { wordingOf } from "../app/outcomes.ts";
 import { verifyProof, worth } from "../core/index.ts";
 import { NOTICES_WAIT_MS } from "../core/limits.ts";
 import { decode } from "../core/protocol/borsh.ts";
-import { RootText, tagSecretOf } from "../core/protocol/fixed-tags.ts";
+import { agreedRoot, ChequeText, RootText, tagSecretOf } from "../core/protocol/fixed-tags.ts";
 import { tokenId } from "../core/protocol/payments.ts";
 import { Request } from "../core/protocol/request.ts";
 import { publicKey } from "../core/protocol/signing.ts";
 import { TokenText } from "../core/protocol/text.ts";
-import { memoOf } from "../core/wallet/operations/pointers.ts";
+import { bodyIn, memoOf } from "../core/wallet/operations/pointers.ts";
 import { Secrets } from "../core/wallet/seed.ts";
 import { json } from "./memory-mint.ts";
 import { SILENCE, Simulation, SOUND, without, type Call, type Network } from "./simulation.ts";
@@ -351,6 +351,20 @@ for (const isBack of [true, false])
     }
     assert.deepEqual([await ada.spendable(), await image.spendable()], [900n, 100n]);
   });
+
+test("a cheque's memo gives its shop the root", async (t) => {
+  const { world, ada, shop, request, viaShop } = await shopping(t);
+  let text = "";
+  ada.network = (call) => {
+    if (call.url === PAY) text = JSON.parse(call.body as string).token;
+    return viaShop(call);
+  };
+  await world.run(ada.wallet.pay(request));
+  const { payee, memo, root } = ChequeText.parse(text);
+  const secret = new Secrets(await shop.wallet.words(), payee.federation).payee(payee.salt);
+  const body = bodyIn(Secrets.ofSlot(payee), memo);
+  assert.deepEqual([body?.salt, body && agreedRoot(secret, body.key)], [payee.salt, root]);
+});
 
 test("a payer asks about a shop's tag only once it is too late, and then knows its original's cheque", async (t) => {
   const { world, ada, shop, request, viaShop } = await shopping(t);

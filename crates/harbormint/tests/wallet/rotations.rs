@@ -9,7 +9,7 @@ use harbormint_testkit::local::Ports;
 use super::{amendments::carry, *};
 
 /// Rotates without delay, until the gateway shows that the old keys are retired. Returns the new keyset.
-fn rotate(local: &Local, options: &[&str]) -> KeysetId {
+pub fn rotate(local: &Local, options: &[&str]) -> KeysetId {
     let federation = local.federation().clone();
     let catch_up = |url: String| {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();

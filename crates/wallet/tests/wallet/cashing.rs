@@ -1,10 +1,10 @@
 //! A shop cashes a token under its request's tag, and sweeps it.
 
-use std::{collections::BTreeSet, slice, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc};
 
 use futures::future::join_all;
 use harbormint_protocol::{Amount, FederationId, PaymentRequest, Salt, Tag, Token};
-use harbormint_wallet::{Kind, Order, PaidBy, Pointer, Seed, ShopRefusal};
+use harbormint_wallet::{Kind, Order, PaidBy, Pointer, Sale, Seed, ShopRefusal};
 
 use crate::{
     Member,
@@ -38,9 +38,7 @@ async fn the_words_find_a_token_at_whatever_moment_the_shop_and_its_payer_are_lo
     for moment in 0.. {
         let world = World::new(1);
         let shop = Member::funded(&world, 100).await;
-        // The last is beyond a short page.
-        let request = (0..20).map(|_| ask(&shop, 11)).reduce(|_, last| last).unwrap();
-        let token = token(&world, &[0, 1, 3]);
+        let (request, token) = (ask(&shop, 11), token(&world, &[0, 1, 3]));
         let died = dies(&world, moment, take(&world, &shop, (&request, &token))).await;
         let heir = restored(&world, shop.seed(), None).await;
         let is_taken = is_spent(&world, &token);
@@ -57,15 +55,46 @@ async fn the_words_find_a_token_at_whatever_moment_the_shop_and_its_payer_are_lo
 async fn a_busy_shop_cashes_a_token_of_its_next_page_in_one_request_and_the_words_find_it() {
     let world = World::new(1);
     let (shop, network) = (Member::funded(&world, 100).await, world.honest());
-    let fill = || (0..600).map(|_| ask(&shop, 1)).reduce(|_, last| last).unwrap();
-    take(&world, &shop, (&fill(), &token(&world, &[0]))).await.unwrap();
+    let cash = async |exponent: u8| {
+        let text = token(&world, &[exponent]).to_string();
+        let tender = shop.read_tender(&ask(&shop, 1 << exponent), &text).unwrap();
+        shop.cash(&network, &tender).await.unwrap().is_ok()
+    };
+    // Spent tokens use up all but the last tag of a short page and a long one.
+    let spent = token(&world, &[0]);
+    take(&world, &shop, (&ask(&shop, 1), &spent)).await.unwrap();
+    let refused = shop.read_tender(&ask(&shop, 1), &spent.to_string()).unwrap();
+    for _ in 2..16 + 1024 {
+        assert!(shop.cash(&network, &refused).await.unwrap().is_err());
+    }
     shop.point_ahead(&network).await.unwrap();
 
-    let tender = shop.read_tender(&fill(), &token(&world, &[0]).to_string()).unwrap();
     let before = world.state().records.len();
+    assert!(cash(1).await && cash(2).await);
+    // Each has two tags.
+    assert_eq!(world.state().records.len(), before + 4);
+    assert_eq!(restored(&world, shop.seed(), None).await.holds(), spendable(107));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_orders_id_is_enough_to_find_its_token_with_the_amount_and_the_notes() {
+    let world = World::with_fee(1, 1);
+    let (shop, network) = (Member::funded(&world, 100).await, world.honest());
+    let (image, held) = (shop.copy(), shop.holds().spendable.0);
+    let order = Order { amount: Amount(96), id: "A-1".into(), ..Order::default() };
+    let request = shop.request_at(order, "https://shop.example/pay").unwrap();
+    let tender = shop.read_tender(&request, &token(&world, &[5, 6]).to_string()).unwrap();
     assert!(shop.cash(&network, &tender).await.unwrap().is_ok());
-    assert_eq!(world.state().records.len(), before + 1);
-    assert_eq!(restored(&world, shop.seed(), None).await.holds(), spendable(102));
+
+    let payees = ["A-0", "A-1"].map(|id| image.order_payee(id));
+    let mut found = image.find_sales(&network, &payees).await.unwrap();
+    let Sale { amount, takings } = found.pop().flatten().unwrap();
+    assert!(found[0].is_none() && amount == Some(Amount(96)));
+    image.sweep(&network, &[takings.unwrap()]).await.unwrap();
+    assert!(image.holds().spendable.0 > held + 64);
+    assert!(
+        shop.find_sales(&network, &payees).await.unwrap()[1].as_ref().unwrap().takings.is_none()
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -78,12 +107,8 @@ async fn the_words_find_a_token_at_whatever_moment_a_shop_with_no_note_is_lost()
         assert!(moment < 39 || !died);
         let heir = restored(&world, shop.seed(), None).await;
         let is_taken = is_spent(&world, &token);
-        let are_paid = heir.are_paid(&world.honest(), slice::from_ref(&request)).await.unwrap();
-        assert_eq!(
-            (are_paid, heir.holds() != spendable(0)),
-            (vec![is_taken], is_taken),
-            "{moment}"
-        );
+        let sales = heir.find_sales(&world.honest(), &[request.terms().payee]).await.unwrap();
+        assert_eq!([sales[0].is_some(), heir.holds() != spendable(0)], [is_taken; 2], "{moment}");
         assert_eq!(take(&world, &heir, (&request, &token)).await.unwrap().is_none(), is_taken);
         if fee == 0 {
             heir.prove(&world, 96).await;
@@ -119,8 +144,8 @@ async fn of_many_tokens_that_reach_a_shop_with_no_note_at_once_only_the_first_ta
     let taken =
         join_all(sales.iter().map(|(request, token)| take(&world, &shop, (request, token))));
     assert!(taken.await.iter().all(|it| matches!(it, Ok(Some(_)))));
-    // Each is cashed and swept. The first has a second tag, and one pointer serves the others.
-    assert_eq!(world.state().records.len(), 2 * 8 + 2);
+    // Each is cashed under two tags, and swept. One pointer serves all but the first.
+    assert_eq!(world.state().records.len(), 3 * 8 + 1);
     shop.prove(&world, 24).await;
 }
 
@@ -185,7 +210,7 @@ async fn one_pointer_serves_a_page_and_the_history_has_every_fee() {
     for _ in 0..5 {
         take(&world, &shop, (&ask(&shop, 96), &token(&world, &[5, 6]))).await.unwrap();
     }
-    assert_eq!(world.state().records.len(), 2 * 5 + 2);
+    assert_eq!(world.state().records.len(), 3 * 5 + 1);
     let fees: u64 = shop.history(99).unwrap().iter().map(|it| it.fee.0).sum();
     assert_eq!(shop.holds(), spendable(5 * 96 - fees));
 }
