@@ -19,6 +19,7 @@
 //! | list of each order's refunds | the order's id | `refunds.rs` |
 
 mod api_keys;
+mod backup;
 mod books;
 mod cashier;
 mod codes;
@@ -45,7 +46,7 @@ mod treasurer;
 mod webhooks;
 
 pub use api_keys::{ApiKeys, Role};
+pub use backup::back_up;
 pub use config::{Config, wallet_url};
-pub use database::back_up;
 pub use server::serve;
 pub use webhooks::webhook_secret;

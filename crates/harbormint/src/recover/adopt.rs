@@ -8,7 +8,7 @@ use harbormint_protocol::{Address, Motion};
 use harbormint_reserve::Minutes;
 
 use super::board::Signatory;
-use crate::{audit::in_unit, operator::say};
+use crate::{amend::fees, audit::in_unit, operator::say};
 
 /// How long a guardian may take to answer.
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -38,16 +38,19 @@ pub async fn adopt(operator: &Signatory) -> Result<()> {
             );
         }
         // Every operator is given the same reference, so the keeper cannot pay it in twice.
+        // References belong to the whole reserve, so it names the mint.
         Err(Objection::Shortfall(amount)) => bail!(
             "the mint's account at the reserve lacks {}, so nothing is signed. Once that is paid \
-             in, the keeper runs `harbormint reserve credit {} {amount} --smallest-unit --reference top-up-{} \
+             in, the keeper runs `harbormint reserve credit {} {amount} --smallest-unit --reference top-up-{}-{} \
              --data FOLDER`",
             in_unit(federation, amount),
             Address(federation.account()),
-            findings.top_ups + 1
+            findings.top_ups + 1,
+            &federation.id().to_string()[..8]
         ),
         Err(why) => bail!(why),
     };
+    fees::check_adoption(federation, operator.guardian, &findings).await?;
     let (length, hash) = (adoption.head.length, adoption.head.hash);
     say(&format!("You approve the reserve's journal up to movement {length}, with hash {hash}."))?;
     let motion = Motion::Adopt(adoption);
