@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | have lost commits, with their log or a bit of it | the [`Watermark`] is ahead of them | they are refused, and left as they are |
 //! | are a backup or a copy | their [`DirectoryId`] or their watermark is missing | API keys are void, and numbers skip ahead |
+//! | are an old image of the disk | the ledger has the wallet's next tags: see `recall.rs` | the same |
 
 use std::{
     fs::{self, DirBuilder, File},
@@ -97,15 +98,20 @@ impl Database {
                         "these books are a backup or a copy, so their API keys are void: make new \
                          ones with `harbormint shop key add`"
                     );
-                    books.execute("DELETE FROM api_keys", ())?;
                     books.execute("UPDATE shop SET commits = max(commits, ?)", [answered])?;
-                    skip_numbers(books)?;
+                    distrust(books)?;
                 }
             }
             Ok(books.execute("UPDATE shop SET anchor = ?", [encode(&anchor)])?)
         })?;
         Ok(anchor.remove_others(&folder)?)
     }
+}
+
+/// For books that have gone back in time. One of their API keys may have been removed since.
+pub fn distrust(books: &Connection) -> rusqlite::Result<()> {
+    books.execute("DELETE FROM api_keys", ())?;
+    skip_numbers(books)
 }
 
 /// Lets new rows begin above any that later books had, so that a program's `after` misses none.

@@ -124,7 +124,8 @@ async fn settle(shop: Arc<Shop>, delivery: Arc<Delivery>) -> Result<Verdict, Err
             Ok::<_, wallet::Error>((by, paid))
         };
         match timeout_at(deadline, asked).await {
-            Ok(Ok((PaidBy::This, _))) => {}
+            // Two copies may have made orders of one id and different amounts.
+            Ok(Ok((PaidBy::This, _))) if delivery.misfit().is_none() => {}
             Ok(Ok((_, None))) => return Ok(Verdict::Refused(ShopRefusal::Late)),
             Ok(Ok((_, Some(paid)))) => {
                 let recorded = shop.with_books(move |shop, books| {

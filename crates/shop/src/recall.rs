@@ -1,7 +1,7 @@
 //! Asking the ledger about payments that the books may lack.
 //!
 //! Books may be a backup or a disk's image without knowing it, and a payer who has had its answer does not
-//! come back. So the shop asks about each open order when it starts, and about each id that is new to it.
+//! come back. So the shop asks about its wallet and each open order when it starts, and about each id that is new to it.
 
 use std::sync::Arc;
 
@@ -12,16 +12,27 @@ use tokio::{
     sync::{Semaphore, oneshot},
     time::timeout,
 };
+use tracing::warn;
 
 use crate::{
+    database::distrust,
     error::Error,
     limits::{BATCH_TOKENS_MAX, PATIENCE, RECALLS_AT_ONCE_MAX},
     orders::{self, Order, Status},
     shop::{Paid, Questions, Shop, Stage, insist},
 };
 
-/// Finishes a restore of the wallet, and then records which of the `open` orders are paid.
+/// Finds out whether the folder is an old image, finishes a restore of the wallet, and then records which of the `open` orders are paid.
 pub async fn catch_up(shop: &Arc<Shop>, open: Vec<PaymentRequest>) -> Result<(), Error> {
+    if insist("the shop is waiting for the mint", || is_image(shop)).await {
+        warn!(
+            "this folder is an old image of a shop that has gone on. Its API keys are void, and its \
+             wallet is now restored. See \"Backups\" in docs/shop.md"
+        );
+        // The books come first, since the restore ends the sign.
+        shop.books.run(|books| Ok(distrust(books)?)).await?;
+        shop.wallet.begin_restore()?;
+    }
     insist("the wallet's restore is waiting", || finish_restore(shop)).await;
     shop.stage.send_replace(Stage::Asking);
     for requests in open.chunks(BATCH_TOKENS_MAX) {
@@ -131,9 +142,19 @@ pub async fn find(shop: &Shop, payees: &[Payee]) -> Result<Vec<Option<Paid>>, wa
     each.map(|(payee, sale)| sale.map(|it| paid(payee, it.amount)).transpose()).collect()
 }
 
+/// An image has the anchors too, so only the ledger can tell. A wallet that is yet to search has no next tags.
+async fn is_image(shop: &Shop) -> Result<bool, wallet::Error> {
+    let is_searching = shop.wallet.pending()?.iter().any(|it| it.kind == Kind::SEARCHING);
+    Ok(!is_searching && shop.wallet.is_behind(&shop.network()).await?)
+}
+
 /// Until its search has ended, the wallet knows neither its money nor its counters.
 async fn finish_restore(shop: &Shop) -> Result<(), wallet::Error> {
     let is_restore = |it: &wallet::Operation| matches!(it.kind, Kind::Restore(_));
+    if shop.wallet.pending()?.iter().any(is_restore) {
+        // The operations that it has met unfinished hold a part of the balance.
+        shop.wallet.resume(&shop.network()).await?;
+    }
     while let Some(restore) = shop.wallet.pending()?.into_iter().find(is_restore) {
         let network = shop.network();
         if let Progress::Pending { why, .. } =

@@ -118,7 +118,17 @@ async fn authorize(
     let header = call.headers().get(AUTHORIZATION).and_then(|it| it.to_str().ok()?.split_once(' '));
     let bearer = header.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
     let key = bearer.ok_or(Error::NoKey)?.1.trim().to_owned();
-    let role = shop.books.run(move |books| api_keys::role_of(books, &key)).await?;
+    let look_up = || {
+        let key = key.clone();
+        shop.books.run(move |books| api_keys::role_of(books, &key))
+    };
+    let moves_money = needed == Role::Owner && call.method() == Method::POST;
+    let may_be_void = moves_money && !shop.has_reached(Stage::Asking);
+    let mut role = look_up().await?;
+    if may_be_void {
+        shop.reach(Stage::Asking).await?;
+        role = look_up().await?;
+    }
     if role != needed && role != Role::Owner {
         return Err(Error::TillKey);
     }

@@ -60,7 +60,7 @@ pub struct Paid {
 /// How far the shop has come since its start.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
-    /// Its wallet finishes a restore, and may not be used for anything else.
+    /// Its folder may be an old image, or its wallet's restore unfinished. No money may move.
     Restoring,
     /// It asks the ledger about its open orders, so it cannot say that one is unpaid.
     Asking,

@@ -19,7 +19,7 @@ use crate::{
     limits::PATIENCE,
     recall,
     refunds::Listed,
-    shop::{Shop, Stage},
+    shop::Shop,
 };
 
 /// A refund or a payout, as the API shows it.
@@ -109,7 +109,6 @@ pub async fn create(
 
 /// `None` means that the ledger has not been heard. The treasurer asks it again in any case.
 async fn past_of(shop: &Arc<Shop>, id: &str, order: Option<&str>) -> Result<Option<Past>, Error> {
-    shop.reach(Stage::Asking).await?;
     let is_empty = holds_nothing(shop)?;
     match order {
         Some(order) => recall::order_to_refund(shop, order).await?,
@@ -248,7 +247,9 @@ pub fn end(shop: &Shop, books: &Connection, id: &str, outcome: Outcome) -> Resul
     let ended = get(shop, books, id)?.ok_or(Error::NotFound("transfer"))?;
     let kind = if ended.order.is_some() { "refund" } else { "payout" };
     let data = json!({ kind: Transfer { token: None, link: None, ..ended } });
-    events::add(shop, books, (&format!("{kind}.{status}"), id), &data)
+    // Another shop may have the same key, and the same receiver.
+    let about = format!("{id} {}", shop.wallet.address());
+    events::add(shop, books, (&format!("{kind}.{status}"), &about), &data)
 }
 
 fn payment(

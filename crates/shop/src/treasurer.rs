@@ -100,7 +100,13 @@ async fn make(shop: &Arc<Shop>, transfer: &Pending) -> Result<Outcome, String> {
             return Ok(Outcome::Failed(mark.text.parse().unwrap_or(738), message, None));
         }
         Err(why) if is_final(wallet, payment, &why).map_err(text)? => (why.code(), text(why), None),
-        Err(why) => return Err(text(why)),
+        Err(why) => {
+            // The money may be in a reissue that would wait for the upkeep, as after an accepted loss.
+            if matches!(why, Error::Wallet(wallet::Error::InsufficientFunds(_))) {
+                wallet.resume_incoming(&shop.network()).await.map_err(text)?;
+            }
+            return Err(text(why));
+        }
     };
     let mark = Mark { amount: payment.amount, text: code.to_string() };
     // If the mint's keys or fee have changed under it, a new try may well succeed.

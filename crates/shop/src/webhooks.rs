@@ -16,7 +16,10 @@ use reqwest::{
 use rusqlite::Connection;
 use serde_json::json;
 use sha2::Sha256;
-use tokio::{task::JoinSet, time::sleep};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep, sleep_until},
+};
 use tracing::warn;
 
 use crate::{
@@ -73,8 +76,8 @@ pub async fn post_events(shop: Arc<Shop>, webhook: Arc<Webhook>) -> Result<(), E
         };
         // A receiver that asks for a pause means every event.
         let ended = first.into_iter().chain(std::iter::from_fn(|| under_way.try_join_next()));
-        if let Some(asked_s @ 1..) = ended.flatten().flatten().max() {
-            sleep(Duration::from_secs(asked_s)).await;
+        if let Some(asked) = ended.flatten().flatten().max() {
+            sleep_until(asked).await;
         }
     }
 }
@@ -86,13 +89,13 @@ fn secrets(books: &Connection) -> Result<Vec<Vec<u8>>, Error> {
     read(books, query, (OLD_SECRET_LIFE_S, now_s()), |row| row.get(0))
 }
 
-/// Returns the seconds for which the receiver has asked to be left alone.
+/// Returns the time until which the receiver has asked to be left alone.
 async fn attempt(
     shop: Arc<Shop>,
     webhook: Arc<Webhook>,
     secrets: Vec<Vec<u8>>,
     mut event: Event,
-) -> Result<u64, Error> {
+) -> Result<Instant, Error> {
     let (why, is_gone, asked_s) = match webhook.post(&event, &secrets).await {
         Ok(answer) if answer.status().is_success() => (None, false, 0),
         Ok(answer) => (
@@ -103,7 +106,7 @@ async fn attempt(
         // The URL may hold a password.
         Err(error) => (Some(format!("{:#}", anyhow::Error::from(error.without_url()))), false, 0),
     };
-    let mut due = None;
+    let (mut due, asked) = (None, Instant::now() + Duration::from_secs(asked_s));
     if let Some(why) = why {
         let pause_s = 2u64.saturating_pow(event.attempts).min(WEBHOOK_PAUSE_S_MAX);
         // Events that have failed together do not all come back together.
@@ -116,7 +119,7 @@ async fn attempt(
         warn!(event = event.id, why, will_retry = !is_given_up, "a webhook has failed");
     }
     shop.metrics.pending_webhooks.dec_by(due.is_none().into());
-    shop.books.run(move |books| events::schedule(books, &event, due)).await.map(|()| asked_s)
+    shop.books.run(move |books| events::schedule(books, &event, due)).await.map(|()| asked)
 }
 
 /// The header has a number of seconds, or a date.

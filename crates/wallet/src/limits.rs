@@ -107,6 +107,9 @@ pub(crate) const PAGE_REQUESTS_MAX: u16 = 1_024;
 /// The same for a process's first page. A restore asks about every tag in a page, and a quiet shop uses few.
 pub(crate) const SHORT_PAGE_REQUESTS: u16 = 16;
 
+/// Unused tags that show whether a copy has gone on. That one may have skipped some, or been refused under them.
+pub(crate) const TAGS_AHEAD: u64 = 8;
+
 /// Tags of a key that are read at once in a search for its marks.
 pub(crate) const MARKS_PER_READ: u32 = 8;
 

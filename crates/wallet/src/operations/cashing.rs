@@ -126,24 +126,40 @@ impl Wallet {
         })
     }
 
-    /// If the `record` under its request's tag is that of `tender`, in whichever keyset, this is its first tag.
+    /// If the `record` under its request's tag is that of `tender`, in whichever keyset, this is its request.
     async fn cashed_under(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         tender: &Tender,
         record: &Record,
-    ) -> Result<Option<Tag>, Error> {
+    ) -> Result<Option<Past>, Error> {
         let (payee, tag) = (tender.payee, tender.payee.tag());
         if let Form::Cheque(_, request) = &tender.form {
-            return Ok((record.acceptance.id == request.id(payee.federation)).then_some(tag));
+            let is_this = record.acceptance.id == request.id(payee.federation);
+            return Ok(is_this.then(|| Past::payment(payee, tag, record.clone())));
         }
-        let memo =
-            pointers_of(network, &self.keys, vec![(tag, record.acceptance.position)]).await?[0];
-        let stamped = memo.filter(|it| it.salt == self.keys.stamp(tag, tender.token_id).salt);
+        let accepted = vec![(tag, record.acceptance.position)];
+        let stamp = self.keys.stamp(tag, tender.token_id).salt;
+        match pointers_of(network, &self.keys, accepted).await?[0].filter(|it| it.salt == stamp) {
+            Some(memo) => self.claim_behind(network, (payee, record), memo.key).await,
+            None => Ok(None),
+        }
+    }
+
+    /// The claim of these words that has left `record` under the tag of `payee`, and whose memo names this `first` tag.
+    pub(crate) async fn claim_behind(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        (payee, record): (Payee, &Record),
+        first: Tag,
+    ) -> Result<Option<Past>, Error> {
+        // The record under a second tag lacks the inputs and the outputs.
+        let past = match record.inputs_digest == Digest([0; 32]) {
+            true => Past::payment(payee, first, network.record(first).await?),
+            false => Past::payment(payee, payee.tag(), record.clone()),
+        };
         // A cheque can copy the memo, but not the outputs.
-        Ok(stamped.map(|it| it.key).filter(|first| {
-            Past::payment(payee, *first, record.clone()).is_claim_by(&self.federation, &self.keys)
-        }))
+        Ok(Some(past).filter(|it| it.is_claim_by(&self.federation, &self.keys)))
     }
 
     /// The guardians give no final answer to a request that is not valid, so this makes all their checks.
@@ -262,19 +278,19 @@ impl Wallet {
         // An earlier try may have cashed it, under another tag or in another keyset.
         let record = network.record(tag).await?;
         Ok(Some(match self.cashed_under(network, tender, &record).await? {
-            Some(first) => Ok(self.collect_claim(network, (payee, amount), first, record).await?),
+            Some(claim) => Ok(self.collect_claim(network, (payee, amount), claim).await?),
             None => Err(ShopRefusal::Late),
         }))
     }
 
-    /// The notes of the accepted claim with this `first` tag, for a token that has paid `amount` to `payee`.
+    /// The notes of an accepted claim, for a token that has paid `amount` to `payee`.
     pub(crate) async fn collect_claim(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         (payee, amount): (&Payee, Amount),
-        first: Tag,
-        Record { inputs_digest, keyset, denominations, .. }: Record,
+        Past { tag: first, record, .. }: Past,
     ) -> Result<Takings, Error> {
+        let Record { inputs_digest, keyset, denominations, .. } = record;
         let (terms, secrets) =
             self.claim_terms((first, amount), inputs_digest, keyset, denominations).await;
         let summary = Summary { inputs_digest, terms };

@@ -91,7 +91,7 @@ impl Wallet {
 
     /// These files may be a backup or a copy. Then their notes may be in tokens that they have forgotten
     /// or on another device, which may also have their requests, and has used their address.
-    fn distrust_files(&self, restore: &Operation) -> Result<(), Error> {
+    pub(crate) fn distrust_files(&self, restore: &Operation) -> Result<(), Error> {
         self.outdate_backups()?;
         // A known copy has drawn an address of its own, and may have been paid to it.
         match self.store.ownership()?.state == OwnershipState::Copy {

@@ -27,8 +27,8 @@ pub struct Sale {
 
 /// What a record's new notes follow from.
 enum Origin {
-    /// A token, which the shop has reissued under this tag.
-    Claim(Tag),
+    /// A token, which the shop has reissued.
+    Claim,
     /// A cheque. One from release 0.5 does not tell its root.
     Cheque(Option<Root>),
 }
@@ -54,9 +54,8 @@ impl Wallet {
         let paid = Vec::from_iter(paid);
         let places = Vec::from_iter(paid.iter().map(|(it, by)| (it.tag(), by.acceptance.position)));
         let memos = network.memos(&places).await?;
-        let filed =
-            paid.into_iter().zip(memos).map(|((it, by), memo)| self.read_sale(it, by, memo));
-        let filed = filed.collect::<Result<Vec<_>, _>>()?;
+        let each = paid.into_iter().zip(memos);
+        let filed = at_once(each.map(|(it, memo)| self.read_sale(network, it, memo))).await?;
         let telltales = Vec::from_iter(filed.iter().map(|it| self.largest_note(it)));
         let spent = network.spent_of(Vec::from_iter(telltales.iter().flatten().copied())).await?;
         let each = filed.into_iter().zip(telltales).map(|(filed, telltale)| {
@@ -71,19 +70,23 @@ impl Wallet {
         Ok(self.store.taker(key_of(payee))?)
     }
 
-    fn read_sale(&self, payee: Payee, record: Record, memo: Option<Memo>) -> Result<Filed, Error> {
-        if let Some((tag, amount)) = memo.and_then(|it| self.keys.claim_in(it))
-            && let past = Past::payment(payee, tag, record.clone())
-            && past.is_claim_by(&self.federation, &self.keys)
+    async fn read_sale(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        (payee, record): (Payee, Record),
+        memo: Option<Memo>,
+    ) -> Result<Filed, Error> {
+        if let Some((first, amount)) = memo.and_then(|it| self.keys.claim_in(it))
+            && let Some(past) = self.claim_behind(network, (payee, &record), first).await?
         {
             let amount = amount.min(AMOUNT_MAX);
             let mut notes = fewest(amount, self.fee_of(record.keyset));
             notes.sort_unstable();
             let amount = match record.acceptance.payout {
                 Some(payout) => Some(payout.amount),
-                None => Some(amount).filter(|_| notes == record.denominations),
+                None => Some(amount).filter(|_| notes == past.record.denominations),
             };
-            return Ok(Filed { payee, past, origin: Origin::Claim(tag), amount });
+            return Ok(Filed { payee, past, origin: Origin::Claim, amount });
         }
         let pointer = memo.and_then(|it| Keys::of_address(&payee).read_memo(it));
         let payer = pointer.and_then(|it| it.payee(payee.federation));
@@ -98,8 +101,8 @@ impl Wallet {
         let Record { inputs_digest: digest, keyset, ref denominations, .. } = past.record;
         let notes: Vec<Denomination> = denominations.clone();
         match origin {
-            Origin::Claim(tag) => {
-                self.keys.claimed(*tag, digest, notes).last().map(OutputSecret::serial)
+            Origin::Claim => {
+                self.keys.claimed(past.tag, digest, notes).last().map(OutputSecret::serial)
             }
             Origin::Cheque(root) => {
                 Some((*root)?.locked(payee, digest, keyset, notes).last()?.serial())
@@ -114,9 +117,9 @@ impl Wallet {
         is_unspent: bool,
     ) -> Result<Sale, Error> {
         let takings = match origin {
-            Origin::Claim(tag) if is_unspent => {
+            Origin::Claim if is_unspent => {
                 let paid = amount.unwrap_or(past.amount()?);
-                Some(self.collect_claim(network, (&payee, paid), tag, past.record).await?)
+                Some(self.collect_claim(network, (&payee, paid), past).await?)
             }
             Origin::Cheque(Some(root)) if is_unspent => {
                 match RebuiltLock::from_root(&self.federation, &past, payee, &root).await {

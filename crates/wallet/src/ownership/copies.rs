@@ -1,11 +1,12 @@
 //! Noticing that the wallet's files are a copy, or a backup that was put back.
 
 use harbormint_client::Mint;
-use harbormint_protocol::Tag;
+use harbormint_protocol::{Amount, Tag};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    Error, Network, Wallet, operations::counters::Counters, ownership::Event, store::State,
+    Error, Kind, Network, Wallet, limits::TAGS_AHEAD, operations::counters::Counters,
+    ownership::Event, store::State,
 };
 
 impl Wallet {
@@ -25,6 +26,23 @@ impl Wallet {
             true => self.become_copy(),
             false => Ok(()),
         }
+    }
+
+    /// Whether these files are an image that another device has gone on from: it has used one of the tags
+    /// that come next. Unlike [`Self::look_for_copy`] it changes nothing, and asks even if the wallet is empty.
+    pub async fn is_behind(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<bool, Error> {
+        let next = self.store.count(|counters| counters.next)?;
+        let tags = Vec::from_iter((next..next + TAGS_AHEAD).map(|it| Tag::of(&self.keys.tag(it))));
+        Ok(network.find(&tags, None).await?.iter().any(Option::is_some))
+    }
+
+    /// Writes a [restore](Self::restore) down, for [`Self::resume`] to carry out. No other call may be under way.
+    pub fn begin_restore(&self) -> Result<(), Error> {
+        let search = || self.add(Kind::SEARCHING, Amount::ZERO, |it| self.distrust_files(it));
+        self.begin_several(search).map(drop)
     }
 
     /// Notes that a request in flight has found the tag of its `counter` taken.

@@ -61,5 +61,6 @@ async fn a_key_can_be_closed_at_a_mint_that_issues_no_notes() {
     world.state().closed_with = Some(Amount(1000));
     assert!(ada.close_key(&network, "rent", &mark(30)).await.unwrap());
     assert_eq!(ada.marks(&network, "rent").await.unwrap(), [mark(30)]);
+    world.pay_out().await;
     assert_eq!(ada.holds().spendable.0 + ada.at_reserve(&world).await, 1000);
 }

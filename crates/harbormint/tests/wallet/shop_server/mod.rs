@@ -2,6 +2,7 @@
 
 mod books;
 pub mod copies;
+mod open_bugs;
 mod restores;
 mod seeded_day;
 mod stall;
@@ -343,7 +344,7 @@ fn a_mints_link_is_taken_and_a_wrong_field_folder_gateway_or_invite_is_named() {
 #[test]
 fn the_sale_in_the_manual_works_as_printed() {
     let folder = tempfile::tempdir().unwrap();
-    let local = federation(folder.path());
+    let (local, ..) = euros(folder.path());
     let manual = include_str!("../../../../../docs/shop.md").split("```").nth(1).unwrap();
     let address = local.ports().shop().to_string();
     let script = manual.strip_prefix("sh").unwrap().replace("127.0.0.1:7420", &address);

@@ -21,6 +21,8 @@ impl Business {
         let folder = tempfile::tempdir().unwrap();
         let local = charging(folder.path(), fee);
         let payer = Member::funded(&local, folder.path());
+        payer.succeeds("faucet 100000");
+        payer.succeeds("deposit 100000");
         let payee = Member::join(&local, folder.path().join("payee"));
         let (mut shop, to) =
             (LocalShop::new(&local).unwrap(), payee.succeeds("account")["address"].take());
@@ -61,7 +63,7 @@ impl Business {
         Member(lost)
     }
 
-    fn sell(&self, id: &str, amount: u64) {
+    pub fn sell(&self, id: &str, amount: u64) {
         sell(&self.shop.api, &self.payer, id, amount);
     }
 
@@ -75,7 +77,7 @@ impl Business {
     }
 
     /// The status of a transfer of `amount` to the payee, or else the error's code.
-    fn transfer(&self, path: &str, key: &str, amount: u64) -> Value {
+    pub fn transfer(&self, path: &str, key: &str, amount: u64) -> Value {
         let mut made = self.post(path, key, &json!({ "amount": amount, "to": self.to }));
         made.get("status").cloned().unwrap_or_else(|| made["error"]["code"].take())
     }
@@ -274,6 +276,45 @@ fn a_shop_finishes_its_restore_and_asks_the_ledger_before_it_answers() {
 }
 
 #[test]
+fn a_shop_on_an_old_image_voids_its_keys_and_catches_up_before_it_answers() {
+    let mut it = Business::open(0);
+    it.sell("A", 2500);
+    it.shop.kill();
+    let image = it.shop.image(it.local.ports().web_wallet()).unwrap();
+    it.shop.restart().unwrap();
+    it.sell("B", 6000);
+    assert_eq!(it.transfer("orders/A/refunds", "first", 2500), "done");
+    let seen = it.get("events")["data"][2]["number"].take();
+
+    it.shop.kill();
+    fs::remove_dir_all(&it.shop.folder).unwrap();
+    fs::rename(&image.folder, &it.shop.folder).unwrap();
+    it.shop.restart().unwrap();
+    assert_eq!(it.transfer("payouts", "mine", 100), 751);
+    it.shop.api.key = it.shop.command("key add owner").unwrap();
+    assert_eq!(it.get("balance")["spendable"], 6000);
+    assert_eq!(it.transfer("orders/A/refunds", "second", 2500), 755);
+    it.sell("C", 100);
+    assert_eq!(it.get(&format!("events?after={seen}"))["data"][0]["data"]["order"]["id"], "C");
+    it.assert_statement_adds_up();
+
+    // A shop that is only restarted is no image.
+    it.shop.restart().unwrap();
+    assert_eq!(it.transfer("payouts", "mine", 100), "done");
+}
+
+#[test]
+fn two_shops_give_their_events_different_ids() {
+    let ids = [(); 2].map(|()| {
+        let it = Business::open(0);
+        it.sell("A", 100);
+        assert_eq!(it.transfer("payouts", "friday", 100), "done");
+        it.get("events")["data"][1]["id"].take()
+    });
+    assert_ne!(ids[0], ids[1]);
+}
+
+#[test]
 fn a_refused_cheque_in_the_backup_hides_no_payment() {
     let mut it = Business::open(0);
     let (sale, spent) = (order(&it.shop.api, "A", 64), it.payer.token("send 64"));
@@ -323,17 +364,16 @@ fn a_shop_moves_to_a_new_gateway_by_itself() {
     let [old, new] = [0, 1].map(|at| it.local.url(Node::Gateway(at)));
     it.local.start(Node::Gateway(1)).unwrap();
     crate::amendments::carry(&it.local, &["--add-gateway", &new, "--remove-gateway", &old]);
-    let is_shown = |at| it.local.get(Node::Gateway(at), "/amendments/1").is_ok();
-    poll(|| Ok(is_shown(0) && is_shown(1))).unwrap();
-    let (sale, token) = (order(&it.shop.api, "A", 64), it.payer.token("send 64"));
-    // Its first upkeep reads the amendment, and then merges notes or not.
+    [old, new].iter().for_each(|url| crate::amendments::wait_for_link(url, 1));
+    // Its first upkeep reads the amendment.
+    let private = it.local.ports().web_wallet();
+    it.shop.launch.arguments.push(format!("--listen-metrics={private}").into());
     it.shop.restart().unwrap();
-    assert_eq!(settled(|| deliver(&it.shop.api, &sale, &token)), "paid");
-    let file = it.shop.folder.join("wallet/wallet.sqlite");
-    poll(|| Ok(fs::read(&file)?.windows(new.len()).any(|it| it == new.as_bytes()))).unwrap();
+    let metrics = || http::get(&format!("http://{private}/metrics"));
+    poll(|| Ok(String::from_utf8(metrics()?)?.contains("mint_up 1"))).unwrap();
+    let token = it.payer.token("send 32");
     it.local.kill(Node::Gateway(0)).unwrap();
     let made = it.shop.api.post("/v1/orders", None, &json!({ "amount": 32 })).unwrap();
-    let token = it.payer.token("send 32 --direct");
     let mut answers = (0..6).map(|_| deliver(&it.shop.api, &made, &token).unwrap());
     assert!(answers.any(|it| it == "paid"), "the shop calls only the gateway that is gone");
 }
