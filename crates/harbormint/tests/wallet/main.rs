@@ -7,6 +7,7 @@ mod backups;
 mod days;
 mod mishaps;
 mod moves;
+mod payroll_gaps;
 mod payrolls;
 mod people;
 mod preload;

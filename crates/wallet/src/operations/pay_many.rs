@@ -3,7 +3,7 @@
 //! The wallet first makes the exact notes of them all, so that no payment waits for another's change.
 //! It then files their pointers, and then makes the payments.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use harbormint_client::Mint;
 use harbormint_protocol::{Amount, KeysetId, Rejection, Salt, Tag, TrySum};
@@ -52,6 +52,20 @@ struct Pointing<'a> {
     exchange: Exchange,
 }
 
+/// Each recipient's first payment, then its second, then the next two, the next four, and so on.
+///
+/// Of the payments in one wave, any may be made and others lost. So a caller that numbers a recipient's keys
+/// finds all that were paid if it asks up to twice the highest number that it has found.
+fn in_waves(unpaid: Vec<(&Payment, Tally)>) -> impl Iterator<Item = Vec<(&Payment, Tally)>> {
+    let (mut counts, mut waves) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, Vec<_>>::new());
+    for it in unpaid {
+        let count = counts.entry(it.0.to.address()).or_default();
+        *count += 1;
+        waves.entry(count.next_power_of_two()).or_default().push(it);
+    }
+    waves.into_values()
+}
+
 impl Wallet {
     /// Fails unless the wallet can make all of `payments` that it has not begun.
     pub fn quote_many(&self, payments: &[Payment]) -> Result<Quote, Error> {
@@ -61,7 +75,8 @@ impl Wallet {
     /// [`Self::pay_once`] for each of `payments`. It succeeds once none is left to make or to finish.
     ///
     /// Unlike other calls, this one **may have paid some when it fails**. [`Self::paid_before`] tells
-    /// which, and to repeat the call pays only the others.
+    /// which, and to repeat the call pays only the others. One recipient's payments are made in their
+    /// order, in waves that each double their count.
     pub async fn pay_many(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
@@ -108,7 +123,10 @@ impl Wallet {
                 self.draft_keyed(op, &payment.label, notes)
             })
         };
-        self.in_groups(network, &series, (&unpaid, GROUP_PAYMENTS), add).await
+        for wave in in_waves(unpaid) {
+            self.in_groups(network, &series, (&wave, GROUP_PAYMENTS), add).await?;
+        }
+        Ok(())
     }
 
     /// Fails if no balance would let the wallet make `payment`. Returns what its notes must be worth.

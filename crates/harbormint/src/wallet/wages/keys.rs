@@ -12,7 +12,8 @@ use super::{WageFile, at};
 
 /// Has the wallet learn what runs of this `payroll` on other devices have paid to the payees in `file`.
 ///
-/// Rows may have been removed since, so it asks for more keys than a payee has rows, until one is free.
+/// Rows may have been removed since, so it asks for more keys than a payee has rows. A run that was cut
+/// short leaves gaps, but pays no number above twice the highest before a gap: see [`Wallet::pay_many`].
 pub async fn recall(
     wallet: &Wallet,
     network: &Network<Route, HttpReserve>,
@@ -35,10 +36,13 @@ pub async fn recall(
         wallet.recall_payments(network, &Vec::from_iter(&labels)).await?;
         labels.clear();
         for (prefix, last) in mem::take(&mut lasts) {
-            let key = format!("{prefix}{last}");
-            if wallet.paid_under(&key)?.iter().any(|(it, _)| it.key == key) {
-                labels.push(label(&prefix, last + 1, String::new()));
-                lasts.push((prefix, last + 1));
+            let paid = wallet.paid_under(&prefix)?;
+            let numbers = paid.iter().flat_map(|(it, _)| it.key[prefix.len()..].parse::<usize>());
+            // A key that a member has typed may have any number, and is no reason to ask for ever.
+            let end = 2 * numbers.filter(|it| *it <= last).max().unwrap_or(0);
+            if end > last {
+                labels.extend((last + 1..=end).map(|it| label(&prefix, it, String::new())));
+                lasts.push((prefix, end));
             }
         }
     }
