@@ -8,10 +8,10 @@ use rusqlite::{Connection, OpenFlags};
 
 use crate::database::{Database, FILE};
 
-/// Only a pending order can leave the books. Each later step of an order or a transfer has an event.
+/// Only a pending order or transfer can leave the books. Each later step of an order or a transfer has an event.
 const KNOWS_MORE: &str = "
     SELECT EXISTS (SELECT id FROM main.orders WHERE state != 'pending' EXCEPT SELECT id FROM new.orders)
-        OR EXISTS (SELECT id FROM main.transfers EXCEPT SELECT id FROM new.transfers)
+        OR EXISTS (SELECT id FROM main.transfers WHERE status != 'pending' EXCEPT SELECT id FROM new.transfers)
         OR EXISTS (SELECT id FROM main.events EXCEPT SELECT id FROM new.events)";
 
 const IS_OF_THIS_SHOP: &str = "
