@@ -1,7 +1,8 @@
 //! Many tokens in one request, many payments at once, and the keys that make both safe to repeat.
 
 use futures::future::join;
-use harbormint_protocol::{Amount, Digest, LockedToken, Serial, Token};
+use harbormint_crypto::ed25519::SigningKey;
+use harbormint_protocol::{Account, Amount, Digest, LockedToken, Serial, Token};
 use harbormint_wallet::{
     AnyToken, Destination, GenuineToken, Label, Offer, Payment, Progress, Recipient, Status,
 };
@@ -273,8 +274,9 @@ async fn a_restored_wallet_pays_no_key_again() {
 async fn a_slow_payment_is_overtaken_by_no_more_than_two_groups() {
     let world = World::new(1);
     let (_backer, office) = (Member::funded(&world, 150).await, holding(&world, &[0; 150]));
-    let to = Recipient::Reserve(Destination::Account(Member::new(&world).address().0));
-    let wages: Vec<_> = (0..150).map(|at| payment(at, to, 1)).collect();
+    let account = |at| Destination::Account(Account(SigningKey::from_seed([at; 32]).public().0));
+    let wages: Vec<_> =
+        (0..150).map(|at| payment(at, Recipient::Reserve(account(at)), 1)).collect();
     let oldest =
         office.file().query_row("SELECT serial FROM notes WHERE rowid = 1", (), |row| row.get(0));
     world.state().withheld = [Serial(oldest.unwrap())].into();
@@ -284,6 +286,19 @@ async fn a_slow_payment_is_overtaken_by_no_more_than_two_groups() {
     world.state().withheld.clear();
     office.pay_many(&world.honest(), &wages).await.unwrap();
     assert_eq!(office.holds(), spendable(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_payment_is_overtaken_by_none_of_its_recipients_later_waves() {
+    let world = World::new(1);
+    let (_backer, office) = (Member::funded(&world, 16).await, holding(&world, &[0; 16]));
+    let to = Recipient::Reserve(Destination::Account(Member::new(&world).address().0));
+    let wages: Vec<_> = (0..16).map(|at| payment(at, to, 1)).collect();
+    let oldest =
+        office.file().query_row("SELECT serial FROM notes WHERE rowid = 1", (), |row| row.get(0));
+    world.state().withheld = [Serial(oldest.unwrap())].into();
+    assert_eq!(office.pay_many(&world.honest(), &wages).await.unwrap_err().code(), 721);
+    assert_eq!(office.quote_many(&wages).unwrap().count, 15);
 }
 
 #[tokio::test(start_paused = true)]
