@@ -88,7 +88,7 @@ pub const WEBHOOK_AGE_S_MAX: u64 = 3 * 86_400;
 /// How long webhooks are signed with a replaced secret too.
 pub const OLD_SECRET_LIFE_S: u64 = 86_400;
 
-/// The pause between tries at books that another program is writing to.
+/// The pause between looks at a store that somebody else is writing to.
 pub const BUSY_PAUSE: Duration = Duration::from_millis(20);
 
 /// More orders, transfers or events than any shop makes. Times the clock, it stays below 2^53.

@@ -6,13 +6,15 @@
 use std::sync::Arc;
 
 use harbormint_protocol::{Amount, TrySum};
-use harbormint_wallet::{self as wallet, Doubt, Failure, Mark, Payment, Progress, Wallet};
+use harbormint_wallet::{
+    self as wallet, Doubt, Failure, Kind, Mark, Payment, Progress, RedeemStep, Status, Wallet,
+};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use crate::{
     error::Error,
-    limits::{MINT_TIMEOUT, RETRY_DELAY, UPKEEP_INTERVAL},
+    limits::{BUSY_PAUSE, MINT_TIMEOUT, RETRY_DELAY, UPKEEP_INTERVAL},
     refunds,
     shop::{Shop, Stage},
     transfers::{self, Outcome, Pending},
@@ -27,8 +29,15 @@ pub async fn make_transfers(shop: Arc<Shop>) -> Result<(), Error> {
         if pending.is_empty() {
             shop.new_transfer.notified().await;
         }
+        let (mut is_reserve_silent, mut is_any_waiting) = (false, false);
         for transfer in pending {
-            let (outcome, id) = (make(&shop, &transfer).await, transfer.payment.label.key);
+            let outcome = tokio::select! {
+                biased;
+                // A round waits the reserve out only once. The mint's part of the others is still made.
+                () = until_at_reserve(&shop.wallet, &transfer.payment), if is_reserve_silent => continue,
+                outcome = make(&shop, &transfer) => outcome,
+            };
+            let id = transfer.payment.label.key.clone();
             match outcome.and_then(|it| shop.keep_amendments().map(|()| it).map_err(text)) {
                 Ok(outcome) => {
                     shop.with_books(move |shop, books| transfers::end(shop, books, &id, outcome))
@@ -36,11 +45,30 @@ pub async fn make_transfers(shop: Arc<Shop>) -> Result<(), Error> {
                 }
                 Err(why) => {
                     warn!(id, why, "a refund or payout is waiting");
-                    let _ = timeout(RETRY_DELAY, shop.new_transfer.notified()).await;
+                    is_reserve_silent |= is_at_reserve(&shop.wallet, &transfer.payment);
+                    is_any_waiting = true;
                 }
             }
         }
+        if is_any_waiting {
+            let _ = timeout(RETRY_DELAY, shop.new_transfer.notified()).await;
+        }
     }
+}
+
+/// Whether the mint has taken `payment`, and only the reserve is left to pay it.
+fn is_at_reserve(wallet: &Wallet, payment: &Payment) -> bool {
+    wallet.paid_before(payment).ok().flatten().is_some_and(|it| {
+        it.status == Status::Pending && matches!(it.kind, Kind::Redeem(_, RedeemStep::Delivering))
+    })
+}
+
+/// Ends a moment after that, in which a reserve that works would have paid it.
+async fn until_at_reserve(wallet: &Wallet, payment: &Payment) {
+    while !is_at_reserve(wallet, payment) {
+        sleep(BUSY_PAUSE).await;
+    }
+    sleep(RETRY_DELAY).await;
 }
 
 /// Follows the mint, notices a restore elsewhere, finishes what is pending, and merges notes so that a

@@ -99,16 +99,15 @@ impl Wallet {
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<(), Error> {
-        let mut outcome = Ok(());
         for Operation { number, kind, .. } in self.pending()? {
             if !matches!(kind, Kind::Receive | Kind::Restore(_) | Kind::Change) {
                 // `pay_once` may be at work on it, and holds the turn until it has ended.
                 let _turn = self.spending.lock().await;
                 let operation = self.operation(number)?.ok_or(Error::NoToken(number))?;
-                outcome = outcome.and(self.finish(network, operation).await.map(drop));
+                self.finish(network, operation).await?;
             }
         }
-        outcome
+        Ok(())
     }
 
     /// Lets go of the tokens of `operation` that have a note which is `doomed`, if they go whole.

@@ -304,6 +304,25 @@ fn a_shop_on_an_old_image_voids_its_keys_and_catches_up_before_it_answers() {
 }
 
 #[test]
+fn a_refund_by_token_does_not_wait_out_each_payout_to_a_silent_reserve() {
+    let mut it = Business::open(0);
+    it.sell("A", 1000);
+    it.local.pause(Node::Reserve).unwrap();
+    let (api, body) = (&it.shop.api, &json!({ "amount": 10, "to": it.to }));
+    thread::scope(|scope| {
+        for key in ["a", "b", "c", "d", "e", "f"] {
+            scope.spawn(move || api.post("/v1/payouts", Some(key), body).unwrap());
+        }
+    });
+    assert_eq!(it.post("orders/A/refunds", "token", &json!({ "amount": 10 }))["status"], "done");
+    let log = it.local.layout().log(Node::Reserve).with_file_name("shop.log");
+    let waits = fs::read_to_string(log).unwrap().matches("a refund or payout is waiting").count();
+    assert!(waits < 6, "it has waited for the reserve {waits} times");
+    it.local.resume(Node::Reserve).unwrap();
+    assert_eq!(it.transfer("payouts", "f", 10), "done");
+}
+
+#[test]
 fn two_shops_give_their_events_different_ids() {
     let ids = [(); 2].map(|()| {
         let it = Business::open(0);
