@@ -13,7 +13,7 @@ A request's salt, and so its tag, came from a random page. Nothing in the ledger
 The salt follows from the words and the `id`. An order with no `id` gets one from its `Idempotency-Key`. Before the shop makes or denies an order that its books lack, it reads that tag (`crates/shop/src/recall.rs`).
 
 Pages existed so that a restore can find a token between its cashing and its sweep, and a restore cannot enumerate ids. So a page's tags now go to the *claims*: a token is reissued under the next tag of a page, and takes the order's tag as its second.
-Both wallets' restores find that as they are. Two copies that share a page now only cost each other a try, so a page no longer ends after 10 s. That timer is gone, with the map of covered pages.
+Both wallets' restores find that as they are. The record under a second tag has no outputs, which a first try overlooked, so the shop follows its memo to the first tag. Two copies that share a page now only cost each other a try, so a page no longer ends after 10 s. That timer is gone, with the map of covered pages.
 
 The fee hides a token's amount from whoever has only its record, so the claim's salt carries it. A repeat with another amount is then error 753, and not a paid order.
 

@@ -17,6 +17,6 @@ A refund of an order that release 0.5 has wrongly called `expired` or `cancelled
 
 ## What it costs
 
-A shop that starts with open orders while its mint is down cannot show them, its sales or its balance.
+A shop that starts while its mint is down cannot show its open orders, its sales or its balance.
 
 The tests are `a_shop_finishes_its_restore_and_asks_the_ledger_before_it_answers` and `a_refused_cheque_in_the_backup_hides_no_payment`.

@@ -1,0 +1,28 @@
+# Bug 1098: a shop on an old disk image takes a removed key, and answers from its old state
+
+**Mended,** if any money has moved since the image. A separate test of the shop found it.
+
+A removed API key paid 60.00 to its holder. The balance lacked all later sales for good, an order was refunded twice, and events got numbers that had been used.
+
+## The cause
+
+The shop knew old books by their anchor and their watermark, and an image has both.
+
+## The fix
+
+At each start the shop reads its wallet's next 8 tags. If one has a record, another device has gone on from these files. The shop then does what it does for a backup, which voids its keys and skips its numbers, and restores its wallet. Until it knows, it moves no money.
+
+| Option | Why not |
+|---|---|
+| `look_for_copy` | It asks about one tag, and not at all for an empty wallet. |
+| Refusing to start, as for a copy | Payers' deliveries would wait for the owner, and a node is to catch up by itself. |
+| Filing each removal of a key as a mark | It would keep the other keys, and see a removal with no later sale. It needs a new table, and there was no time for it. |
+
+## What it costs
+
+- After any start, refunds, payouts, lists, sales and the balance get error 757 until the mint has answered once. If no gateway does, that question goes to the guardians.
+- The guardians see the shop's next 8 tags.
+- An image that is started beside the running shop takes its money, until that is restored in turn.
+- An image after which no money has moved is not noticed, so a key that was removed in that time works again.
+
+The test is `a_shop_on_an_old_image_voids_its_keys_and_catches_up_before_it_answers`.
