@@ -67,13 +67,15 @@ pub enum Stage {
     Current,
 }
 
+type SharedNetwork = Arc<Network<Route, HttpReserve>>;
+
 /// The shop's ways to the mint.
 pub struct Ways {
     /// Those of `--gateway`, which no amendment changes.
     named: Vec<String>,
     proxy: Proxy,
     /// The gateways that are in use, and the network over them.
-    present: watch::Sender<(Vec<String>, Arc<Network<Route, HttpReserve>>)>,
+    present: watch::Sender<(Vec<String>, SharedNetwork)>,
 }
 
 impl Ways {
@@ -135,7 +137,7 @@ impl Shop {
     }
 
     /// Take it anew for each try, since an amendment may replace it.
-    pub fn network(&self) -> Arc<Network<Route, HttpReserve>> {
+    pub fn network(&self) -> SharedNetwork {
         self.ways.present.borrow().1.clone()
     }
 
