@@ -151,10 +151,10 @@ fn an_order_that_came_after_the_backup_is_paid_once() {
             let read = it.get(&format!("orders/{id}"));
             assert!(read["status"] == "paid" && read["amount"] == amount, "{read}");
         }
-        for at in 0..3 {
+        for (at, first) in made.iter().enumerate().take(3) {
             let again = make(&it, at);
             assert_eq!(again["status"], "paid", "{again}");
-            assert!(["id", "amount", "memo"].iter().all(|it| again[it] == made[at][it]), "{again}");
+            assert!(["id", "amount", "memo"].iter().all(|it| again[it] == first[it]), "{again}");
         }
         assert_eq!(event_ids(&it), announced);
         it.assert_statement_adds_up();
