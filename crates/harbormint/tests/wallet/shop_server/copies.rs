@@ -174,5 +174,6 @@ fn a_rush_is_paid_whole() {
     let token = || crate::rotations::forge(&dealt, 2).parse().unwrap();
     let sales = Vec::from_iter((0..200).map(|at| sale(&shop.api, at, &token())));
     assert_eq!(deliver_at_once(sales.iter().map(|(a, b)| (&shop.api, a, b))), ["paid"; 200]);
-    assert_eq!(shop.api.get("/v1/balance").unwrap()["spendable"], 800);
+    // Its upkeep may be merging some of the notes.
+    poll(|| Ok(shop.api.get("/v1/balance")?["spendable"] == 800)).unwrap();
 }

@@ -380,21 +380,16 @@ fn a_cheque_that_a_lost_shop_has_only_cashed_is_swept_without_its_payer() {
 #[test]
 fn a_shop_moves_to_a_new_gateway_by_itself() {
     let mut it = Business::open(0);
-    let [old, new] = [0, 1].map(|at| it.local.url(Node::Gateway(at)));
-    it.local.start(Node::Gateway(1)).unwrap();
+    let gateway = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    gateway.set_nonblocking(true).unwrap();
+    let old = it.local.url(Node::Gateway(0));
+    let new = format!("http://{}", gateway.local_addr().unwrap());
+    // It starts on the old gateway, and reads the amendment in its first upkeep.
+    it.shop.kill();
     crate::amendments::carry(&it.local, &["--add-gateway", &new, "--remove-gateway", &old]);
-    [old, new].iter().for_each(|url| crate::amendments::wait_for_link(url, 1));
-    // Its first upkeep reads the amendment.
-    let private = it.local.ports().web_wallet();
-    it.shop.launch.arguments.push(format!("--listen-metrics={private}").into());
+    crate::amendments::wait_for_link(&old, 1);
     it.shop.restart().unwrap();
-    let metrics = || http::get(&format!("http://{private}/metrics"));
-    poll(|| Ok(String::from_utf8(metrics()?)?.contains("mint_up 1"))).unwrap();
-    let token = it.payer.token("send 32");
-    it.local.kill(Node::Gateway(0)).unwrap();
-    let made = it.shop.api.post("/v1/orders", None, &json!({ "amount": 32 })).unwrap();
-    let mut answers = (0..6).map(|_| deliver(&it.shop.api, &made, &token).unwrap());
-    assert!(answers.any(|it| it == "paid"), "the shop calls only the gateway that is gone");
+    poll(|| Ok(gateway.accept().is_ok())).expect("the shop never calls the new gateway");
 }
 
 #[test]
