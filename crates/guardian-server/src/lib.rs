@@ -42,6 +42,7 @@ use tokio::{
 pub use config::Config;
 pub use confirm::{Confirmation, confirm_copy};
 use dashboard::Headroom;
+pub use dashboard::amendments::fees_in_words;
 use space::Space;
 use staged::StagedProgram;
 pub use stopping::hand_over;

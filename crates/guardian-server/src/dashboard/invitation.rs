@@ -12,6 +12,8 @@ pub(super) struct Invitation {
     picture: Option<String>,
     /// What the operator should do about it.
     advice: Option<&'static str>,
+    /// Nobody should join a mint that winds down.
+    is_closing: bool,
 }
 
 const UNSET: &str = "Phones need a link. Set this guardian's `invite` to what \
@@ -33,7 +35,7 @@ impl Invitation {
             None => (plain(), Some(UNSET)),
         };
         let picture = QrCode::new(&text).ok().map(|code| code.render::<svg::Color>().build());
-        Self { text, picture, advice }
+        Self { text, picture, advice, is_closing: federation.amendments().wind_down().is_some() }
     }
 }
 

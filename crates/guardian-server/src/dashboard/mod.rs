@@ -2,7 +2,7 @@
 //!
 //! It only looks. Nothing here is signed, and nothing that a guardian decides depends on it.
 
-mod amendments;
+pub(crate) mod amendments;
 mod backing;
 mod client_ports;
 mod door;

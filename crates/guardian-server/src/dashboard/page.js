@@ -178,7 +178,8 @@ async function refreshDay() {
   const points = minutes.map((minute) => ({ ...minute, age_s: now_s - minute.at_s }));
   day = { ...day, points, span_s: DAY_SPANS_S.find((span) => span >= (points[0]?.age_s ?? 0)) ?? DAY_SPANS_S.at(-1) };
 
-  const { text, picture, advice } = await fetchJson("dashboard-invite.json");
+  const { text, picture, advice, is_closing } = await fetchJson("dashboard-invite.json");
+  byId("invite").style.display = is_closing ? "none" : "";
   write("invite-text", text);
   write("invite-advice", advice ?? "");
   if (picture) byId("invite-code").src = `data:image/svg+xml,${encodeURIComponent(picture)}`;

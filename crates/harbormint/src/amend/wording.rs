@@ -6,13 +6,19 @@ use harbormint_protocol::{Amendment, Chain, Change, Digest, Federation, Guardian
 pub fn list(federation: &Federation, seen: &Amendments, carried: Option<Digest>) -> Vec<String> {
     let mut lines = Vec::new();
     for (number, link) in (1..).zip(&seen.chain.0) {
-        lines.push(format!("Amendment {number} is in force:"));
+        let mut later = seen.chain.0[number..].iter().flat_map(|it| &it.amendment.changes);
+        let is_ahead = link.amendment.rotation().is_some()
+            && !later.any(|it| matches!(it, Change::ActivateKeyset(_)));
+        let state =
+            if is_ahead { "approved, and its keys and fee are not in use" } else { "in force" };
+        lines.push(format!("Amendment {number} is {state}:"));
         lines.extend(changes(federation, &link.amendment));
         if link.amendment.rotation().is_some() && is_replaced(&seen.chain.0[number..]) {
             lines.push("  A later rotation replaced this one before its keys were used.".into());
         }
     }
     lines.extend(unfinished_change(&seen.chain).map(String::from));
+    lines.extend(harbormint_guardian_server::fees_in_words(federation, seen));
     let pending = seen.pending(federation);
     if let Some(id) = carried {
         lines.push(format!(
