@@ -10,6 +10,8 @@
 
 const SCREENS = ["sign-in", "new-sale", "sale", "sales", "codes", "poster"];
 const SALES_PAUSE_MS = 2000;
+/** Longer than any system allows between the taps of a double tap, by default. */
+const SETTLING_MS = 700;
 
 const STATUSES = {
   open: "Waiting for the payment…",
@@ -30,6 +32,8 @@ const REFUSALS = {
   stale: "That cheque is out of date. The customer can pay again.",
 };
 
+const NOT_TAKEN =
+  "The mint has refused that payment, so nothing was taken. Its money may be spent already.";
 const SILENCE = "The shop is not answering.";
 
 /** The shop has said no, so asking again will not help. */
@@ -48,8 +52,23 @@ function complain(text) {
   element("problem").textContent = text;
 }
 
-/** @param {string} screen */
-function show(screen) {
+/** What is shown, and the timer that lets its buttons be pressed. */
+const view = { name: "", timer: 0 };
+
+/**
+ * A button may appear under a finger that is still tapping the one before, so it takes no tap at first.
+ * @param {string} screen
+ * @param {string} [state] Names the buttons that it has.
+ */
+function show(screen, state = "") {
+  if (view.name !== screen + state) {
+    const { classList } = document.body;
+    classList.add("settling");
+    clearTimeout(view.timer);
+    view.timer = window.setTimeout(() => classList.remove("settling"), SETTLING_MS);
+    view.name = screen + state;
+    scrollTo(0, 0);
+  }
   for (const id of SCREENS) element(id).hidden = id !== screen;
   element("menu").hidden = screen === "sign-in" || screen === "sale";
 }
@@ -90,7 +109,7 @@ function render({ status, price, memo, request, link }) {
   element("link").hidden = link === null;
   element("unpaid").hidden = element("cancel").hidden = status !== "open";
   element("next").hidden = status === "open";
-  show("sale");
+  show("sale", status);
   if (status === "paid") element("next").focus();
 }
 
@@ -101,7 +120,7 @@ function render({ status, price, memo, request, link }) {
 async function follow(id) {
   sessionStorage.setItem("order", id);
   element("code").removeAttribute("src");
-  while (current() === id) {
+  for (let last = ""; current() === id;) {
     try {
       const hasCode = element("code").hasAttribute("src");
       const svg = hasCode ? "" : await (await call(`${pathOf(id)}/qr.svg`)).text();
@@ -110,6 +129,8 @@ async function follow(id) {
       if (current() !== id) return;
       if (svg) element("code").setAttribute("src", `data:image/svg+xml,${encodeURIComponent(svg)}`);
       if (order.status === "paid" || element("problem").textContent === SILENCE) complain("");
+      if (last === "pending" && order.status === "open") complain(NOT_TAKEN);
+      last = order.status;
       render(order);
       if (order.status !== "open" && order.status !== "pending") return;
     } catch (error) {
@@ -130,9 +151,12 @@ function newSale() {
   element("price").focus();
 }
 
-/** The day and the search that are on the screen, by this device's clock. */
-function salesQuery() {
-  const [day, search] = [input("day").value || today(), input("search").value];
+/** The day on the screen was today when it was chosen, so it moves on at midnight. */
+let followsToday = true;
+
+/** The day that is on the screen, by this device's clock. */
+function salesQuery(search = "") {
+  const day = input("day").value || today();
   const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
   return new URLSearchParams({ from: day, to: day, zone, search }).toString();
 }
@@ -142,22 +166,24 @@ function today() {
 }
 
 async function countSales() {
-  const query = salesQuery();
+  const search = input("search").value;
+  const query = salesQuery(search);
+  const ask = async (/** @type {string} */ it) => (await call(`v1/sales?${it}`)).json();
   // A sum that may be of another day, or out of date, must not stay on the screen.
-  const sales = await call(`v1/sales?${query}`).then(
-    (it) => it.json(),
-    (error) => {
-      for (const id of ["takings", "count", "sold"]) element(id).replaceChildren();
-      throw error;
-    },
-  );
-  if (query !== salesQuery()) return;
+  const [sales, found = sales] = await Promise.all(
+    (search ? [salesQuery(), query] : [query]).map(ask),
+  ).catch((error) => {
+    for (const id of ["takings", "count", "sold"]) element(id).replaceChildren();
+    throw error;
+  });
+  if (query !== salesQuery(input("search").value)) return;
   const refunded = sales.refunded ? `, of which ${sales.refunded_price} is refunded` : "";
-  const cut = sales.count > sales.newest.length ? " The file has those that are not listed." : "";
+  const cut = found.count > found.newest.length ? " The file has those that are not listed." : "";
+  const matches = search ? ` The search finds ${found.count}, for ${found.price}.` : "";
   element("takings").textContent = sales.price;
   element("count").textContent =
-    `${sales.count} ${sales.count === 1 ? "sale" : "sales"}${refunded}.${cut}`;
-  const rows = sales.newest.map((/** @type {Sale} */ sale) => {
+    `${sales.count} ${sales.count === 1 ? "sale" : "sales"}${refunded}.${matches}${cut}`;
+  const rows = found.newest.map((/** @type {Sale} */ sale) => {
     const time = new Date(sale.paid_at * 1000).toLocaleTimeString([], { timeStyle: "short" });
     const price = sale.refunded ? `${sale.price} ↩` : sale.price;
     return make("li", make("time", time), make("bdi", sale.memo), make("b", price));
@@ -170,7 +196,9 @@ async function watchSales() {
   for (;;) {
     await new Promise((resolve) => setTimeout(resolve, SALES_PAUSE_MS));
     const isShown = !element("sales").hidden && !document.hidden;
-    if (isShown && input("day").value === today()) await attempt(countSales);
+    if (!isShown || !followsToday) continue;
+    if (input("day").value && input("day").value !== today()) input("day").value = today();
+    await attempt(countSales);
   }
 }
 
@@ -237,7 +265,7 @@ function on(id, type, work) {
 }
 
 function start() {
-  const key = location.hash;
+  const key = /hmkey_/.test(location.hash) ? location.hash : "";
   history.replaceState(null, "", location.pathname);
   void attempt(() => signIn(key));
 }
@@ -266,10 +294,14 @@ on("by-token", "submit", async () => {
 on("to-sale", "click", newSale);
 on("to-sales", "click", () => {
   [input("day").value, input("search").value] = [today(), ""];
+  followsToday = true;
   show("sales");
   return countSales();
 });
-on("day", "input", countSales);
+on("day", "input", () => {
+  followsToday = ["", today()].includes(input("day").value);
+  return countSales();
+});
 on("search", "input", countSales);
 on("save", "click", saveSales);
 void watchSales();
@@ -277,9 +309,12 @@ on("to-codes", "click", showCodes);
 on("new-code", "submit", async () => {
   const [memo, price] = [input("code-memo").value, input("code-price").value.trim()];
   await showPoster(await (await call("v1/codes", price ? { memo, price } : { memo })).json());
+  for (const id of ["code-memo", "code-price"]) input(id).value = "";
 });
 on("print", "click", () => print());
 on("remove", "click", async () => {
+  if (!confirm("Take no more payments by this code? Its printed copies stop working for good."))
+    return;
   await call(`v1/codes/${element("poster").dataset["code"]}/remove`, {});
   await showCodes();
 });
