@@ -37,7 +37,7 @@ pub use holdings::{Holdings, Inquiry, Turnover};
 pub use journal::{Movement, MovementId, Page, payout_id, redemption, refusal_id};
 pub use keeper::{Adjustment, Direction, Terms};
 pub use keeper_client::Keeper;
-pub use members::{BankAccount, CashOut, Enrolled, Enrolment, Holding};
+pub use members::{BankAccount, CashOut, CashRecall, Enrolled, Enrolment, Holding};
 pub use pass::{Holder, PASS_HEADER, Pass};
 #[cfg(feature = "rows")]
 pub use recorded_tips::{FreshTips, RecordedTip, RecordedTips, StoredTip, TipKeeper};

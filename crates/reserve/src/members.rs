@@ -35,6 +35,18 @@ pub struct Enrolment {
     pub payee: Option<BankAccount>,
 }
 
+/// A member's order to move all that waits for them at the counter back to their account.
+#[derive(Clone, Debug, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CashRecall {
+    /// The reserve's key, so that no other reserve takes it.
+    pub reserve: PublicKey,
+    /// The member's standing account, which signs it.
+    pub member: Account,
+    /// One order moves money at most once.
+    pub nonce: Nonce,
+}
+
 /// An account at a bank, and its holder.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -107,6 +119,14 @@ impl Enrolment {
     }
 }
 
+impl CashRecall {
+    /// The order, if its member has signed it for this reserve.
+    pub fn open(signed: Signed<Self>, reserve: &PublicKey) -> Option<Self> {
+        let member = PublicKey(signed.unverified().member.0);
+        signed.open(&member).filter(|it| it.reserve == *reserve)
+    }
+}
+
 impl Enrolled {
     /// Its words end up on a terminal, and as lines of a payment code.
     fn is_plain_text(&self) -> bool {
@@ -120,6 +140,13 @@ impl Enrolled {
 }
 
 impl HttpReserve {
+    /// Sends a [`CashRecall`], which is safe to repeat. The answer is not signed, so read the balances.
+    pub async fn recall_cash(&self, member: &SigningKey) -> Result<(), Error> {
+        let (reserve, nonce) = (self.federation.reserve_identity(), Nonce(rand::random()));
+        let recall = CashRecall { reserve, member: Account(member.public().0), nonce };
+        self.post("/members/cash-recalls", &Signed::new(member, recall)).await
+    }
+
     /// Enrols the account of `member`, which is safe to repeat.
     pub async fn enrol(
         &self,
@@ -136,6 +163,10 @@ impl HttpReserve {
 
 impl Statement for Enrolment {
     const DOMAIN: &str = "harbormint/1/reserve/enrolment";
+}
+
+impl Statement for CashRecall {
+    const DOMAIN: &str = "harbormint/1/reserve/cash-recall";
 }
 
 impl Statement for Enrolled {

@@ -6,11 +6,11 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use harbormint_bank::orders::{Call, Order, Outcome};
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_protocol::{Address, Nonce, Unit};
+use harbormint_protocol::{Address, Federation, Invite, Nonce, Unit};
 use harbormint_reserve::{
     Adjustment, Direction, Error, Keeper, Refusal, Rejection, Standing, Status,
 };
-use harbormint_reserve_server::read_key;
+use harbormint_reserve_server::{read_key, registered_mints};
 
 use super::amount;
 use crate::operator::say;
@@ -92,10 +92,13 @@ impl Access {
         let identity = self.key()?;
         let (keeper, _) = self.greet(&identity).await?;
         match keeper.go_alone().await?.standing {
-            Standing::Alone => say(
-                "The reserve answers without its guardians, until it stops or they confirm a later \
-                 movement. Nobody would notice if it lost what it does meanwhile, so keep records.",
-            ),
+            Standing::Alone => {
+                say(
+                    "The reserve answers without its guardians, until it stops or they confirm a later \
+                     movement. Nobody would notice if it lost what it does meanwhile, so keep records.",
+                )?;
+                registered_mints(&self.data)?.iter().try_for_each(|mint| say(&way_in(mint)))
+            }
             Standing::Confirmed => say("Its guardians confirm the reserve. It needs no word."),
             Standing::Outdated => bail!(
                 "guardians have seen movements or a restart that this folder lacks. Start the \
@@ -115,6 +118,16 @@ impl Access {
     pub fn other_key(&self) -> String {
         format!("the reserve at {} does not have the key in {}", self.url, self.data.display())
     }
+}
+
+/// An invite code that names the reserve in place of a gateway.
+fn way_in(mint: &Federation) -> String {
+    let url = format!("{}/mints/{}", mint.reserve_url().trim_end_matches('/'), mint.id());
+    format!(
+        "While {} is off, members reach their accounts with their words and this invite code:\n{}",
+        mint.charter().name,
+        Invite::new(mint, vec![url])
+    )
 }
 
 impl Entry {

@@ -8,6 +8,7 @@ mod incoming;
 mod lost_exports;
 pub(crate) mod members;
 mod outgoing;
+mod recall;
 mod server;
 mod sightings;
 pub(crate) mod statement;

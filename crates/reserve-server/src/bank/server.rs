@@ -20,6 +20,7 @@ pub(crate) fn routes() -> Router<Arc<Desk>> {
     Router::new()
         .route("/bank", post(bank))
         .route("/members", post(enrol))
+        .route("/members/cash-recalls", post(super::recall::recall_cash))
         .merge(super::teller::routes())
 }
 

@@ -100,6 +100,7 @@ impl Book {
                 )
             }
             ("cancelled", _) => ("payout cancelled", name),
+            ("recalled", _) => ("cash taken back from the counter", String::new()),
             (_, Direction::Credit) => ("credit by hand", name),
             // A fee has the id of the transfer on the next line.
             _ if self.tables.number(reference.0)? == Some(number + 1) => ("transfer fee", name),

@@ -29,7 +29,20 @@ pub(crate) fn routes() -> Router<Arc<Desk>> {
         .route("/mints/{mint}/amendments", post(amend))
         .route("/mints/{mint}/amendments/{number}", get(link))
         .route("/mints/{mint}/eras", post(remind))
+        .route("/mints/{mint}/federation", get(federation))
         .route("/mints/{mint}/minutes", get(minutes))
+}
+
+/// With this and the links, a wallet can be made for a mint whose own servers are gone.
+async fn federation(
+    State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Caller>,
+    path: Result<Path<FederationId>, PathRejection>,
+) -> Reply<harbormint_protocol::Federation> {
+    let Path(mint) = path.map_err(malformed)?;
+    let federation = desk.federation(mint)?;
+    let _payment = caller.book.pay(price::page(federation.n(), federation.n())).await;
+    Ok(Json(federation.share()))
 }
 
 async fn approve(
