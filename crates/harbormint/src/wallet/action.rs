@@ -231,6 +231,9 @@ pub struct CashOut {
     /// Take it in cash, from the reserve's keeper or a teller.
     #[arg(long, conflicts_with = "to")]
     pub cash: bool,
+    /// Move the cash that still waits at the counter back to your account.
+    #[arg(long, requires = "cash", conflicts_with = "amount")]
+    pub bring_back: bool,
     /// Take it from your accounts at the reserve, and not from your notes.
     #[arg(long, conflicts_with = "key", requires = "amount")]
     pub from_account: bool,

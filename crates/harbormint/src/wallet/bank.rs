@@ -132,6 +132,9 @@ impl Visit<'_> {
             Some(amount) if order.from_account => Action::Transfer { amount, to },
             Some(amount) => Action::Redeem { amount, to: Some(to), key },
             None => {
+                if order.bring_back {
+                    self.wallet.recall_cash(&self.network).await?;
+                }
                 let waiting = self.network.reserve_balances(&[address]).await?[0];
                 let aside = format!("That address pays out, and {waiting} waits there. {fate}");
                 let json = json!({ "cash_out": details, "amount": waiting });

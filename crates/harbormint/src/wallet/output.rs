@@ -111,12 +111,14 @@ pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> Exit
         let (notice, successor) = (&**notice, successor.as_deref());
         report.json["winding_down"] = json!({ "notice": notice, "successor": successor });
         let next = successor.map(|invite| format!(
-            "\nThey recommend the mint {invite}\nTo move there, join it in another --folder, and give \
+            "\nThey recommend the mint {invite}\nIf it has this reserve, join it in another --folder, and give \
              the address that this prints to `redeem AMOUNT --to ADDRESS` here. `transfer all --to \
-             ADDRESS` moves what you have redeemed already. Then `deposit` it there."
+             ADDRESS` moves what you have redeemed already. Then `deposit` it there. If not, use `cash-out`."
         ));
         report = report.adding(&format!(
-            "This mint is winding down, so redeem your money. Its operators say: \"{notice}\"{}",
+            "This mint is winding down, so redeem your money. Its operators say: \"{notice}\"{}\n\
+             Once it is off, your words find only the first address that `account` lists. \
+             `transfer all --to` that address moves the rest there.",
             next.unwrap_or_default()
         ));
     }

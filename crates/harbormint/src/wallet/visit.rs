@@ -229,6 +229,12 @@ impl Visit<'_> {
         if let Action::Deposit { amount: None, wait: false, qr } = *action {
             return bank::pay_in(&self.wallet, &self.network, Amount::ZERO, qr).await;
         }
+        if let Action::Transfer { to, .. } | Action::Redeem { to: Some(to), .. } = action {
+            let is_repeat = action.keyed()?.map(|(key, _)| self.wallet.may_have_paid(key.trim()));
+            if is_repeat.transpose()? != Some(true) {
+                self.wallet.refuse_stranding(&self.network, &self.proxy, to.parse()?).await?;
+            }
+        }
         let (amount, as_offline) = (self.amount, |amount| self.pays_as_offline(amount));
         let proposal = Proposal::of(action, amount, &self.wallet, &self.proxy, as_offline);
         if let Some((key, to)) = action.keyed()? {

@@ -22,6 +22,13 @@ impl<M> Network<M, HttpReserve> {
         Self { enrol: Some(OVER_HTTP), ..self }
     }
 
+    pub(crate) async fn recall_cash(&self, member: &SigningKey) -> Result<(), Error> {
+        let ask = |at| async move {
+            HttpReserve::recall_cash(at, member).await.map_err(Miss::of_reserve)
+        };
+        self.reserve.ask(self.timeout, ask).await
+    }
+
     pub(crate) async fn enrol(
         &self,
         member: &SigningKey,

@@ -38,6 +38,11 @@ impl Wallet {
         Ok(self.store.enrolled(payee)?)
     }
 
+    /// Moves all that waits at the counter to the standing account. It is safe to repeat.
+    pub async fn recall_cash<M>(&self, network: &Network<M, HttpReserve>) -> Result<(), Error> {
+        network.recall_cash(&self.keys.account()).await
+    }
+
     /// Enrols each payee again whose money is still waiting at the reserve.
     pub async fn check_cash_outs(
         &self,

@@ -31,6 +31,9 @@ impl Wallet {
         amount: Amount,
         request: Option<&PaymentRequest>,
     ) -> Result<Amount, Error> {
+        if self.prepared_notes(amount)?.is_some() {
+            return Ok(Amount::ZERO);
+        }
         match self.rehearse_renewal(amount)? {
             Some(fees) => Ok(fees),
             None => self.rehearse(amount, Fit::of_token(request)),
@@ -74,6 +77,9 @@ impl Wallet {
         amount: Amount,
         pointer: Option<Pointer>,
     ) -> Result<Option<Vec<Note>>, Error> {
+        if let Some(prepared) = self.take_prepared(network, amount, pointer).await? {
+            return Ok(Some(prepared));
+        }
         // The stock for a large token brings more notes than its request hands in.
         if self.fee() == NoteFee::default()
             && self.rehearse_renewal(amount)?.is_some()

@@ -44,6 +44,11 @@ impl Wallet {
         if to == Destination::Account(self.federation.account()) {
             return Err(Rejection::BadPayout.into());
         }
+        // Only the mint can tell the words a fresh account's key, and a closing one will not for long.
+        let to = match (to, self.wind_down()) {
+            (Destination::Own, Some(_)) => Destination::Account(self.address().0),
+            _ => to,
+        };
         let mut may_merge = self.fee() == NoteFee::default();
         self.get_ready_to_pay(network).await?;
         let written = loop {

@@ -1,0 +1,49 @@
+//! The mint that a closing one names. An account is only a key, so it does not tell which reserve its owner uses.
+
+use std::sync::Arc;
+
+use harbormint_client::Mint;
+use harbormint_protocol::{Address, Amount, Invite};
+use harbormint_reserve::{Accounts, Holding, Reserve};
+use harbormint_transport::http::proxy::Proxy;
+
+use crate::{Error, Network, Wallet, fetch_federation_via};
+
+impl Wallet {
+    /// Fails if `to` may be an account that only a wallet at another reserve knows.
+    pub async fn refuse_stranding(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        proxy: &Proxy,
+        to: Address,
+    ) -> Result<(), Error> {
+        let Some(successor) = self.wind_down().and_then(|it| it.successor) else { return Ok(()) };
+        if Holding::of(to.0).is_some() || self.accounts()?.contains(&to) {
+            return Ok(());
+        }
+        let shares_reserve = async {
+            let (invite, timeout) = (successor.parse::<Invite>().ok()?, network.timeout);
+            let fetched = fetch_federation_via(&invite, &invite.gateways, proxy, timeout).await;
+            let other = Arc::new(fetched.ok()?);
+            Network::over(&other, &invite.gateways, proxy, timeout)
+                .follow_amendments(timeout)
+                .await;
+            Some(other.reserve_identity() == self.federation.reserve_identity())
+        };
+        let why = match shares_reserve.await {
+            Some(true) => return Ok(()),
+            Some(false) => {
+                "the other mint has another reserve, so its wallet could not use the money"
+            }
+            None => "the wallet cannot reach the other mint to see whether it has the same reserve",
+        };
+        if network.balance(to.0).await? > Amount::ZERO || !network.transfers(to.0).await?.is_empty()
+        {
+            return Ok(());
+        }
+        Err(Error::CashOut(format!(
+            "that account has never been used at this reserve, and {why}. Take the money out with \
+             `harbormint wallet cash-out`, and pay it in there"
+        )))
+    }
+}
