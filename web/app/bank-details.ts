@@ -11,6 +11,8 @@ export interface BankDetails {
 }
 
 const KEY = "harbormint-bank";
+/** A transfer over a long weekend, and a keeper who imports once a week. */
+const EXPECTED_MS = 14 * 24 * 3600 * 1000;
 
 export function bankDetails({ account }: Wallet): BankDetails {
   try {
@@ -22,6 +24,11 @@ export function bankDetails({ account }: Wallet): BankDetails {
     console.warn(error);
   }
   return {};
+}
+
+/** Money may come to the member's account, so the first screen looks for it for a while. */
+export function expectMoney(wallet: Wallet): void {
+  remember(wallet, { expectsUntilMs: Date.now() + EXPECTED_MS });
 }
 
 export function remember(wallet: Wallet, changes: BankDetails): void {

@@ -1,41 +1,64 @@
 // The history as a stall's books: by day, by search, and as a file.
 
-import { formatAmount, type Operation, type Unit } from "../core/index.ts";
-import { wordingOf } from "./outcomes.ts";
-import { isFinal } from "./sales.ts";
+import { formatAmount, type Operation, type Unit, type Wallet } from "../core/index.ts";
+import { wordingAmong, wordingOf } from "./outcomes.ts";
+import { askedOf, isFinal, saleOf } from "./sales.ts";
 import { day, figure } from "./wording.ts";
 
 export interface Day {
   name: string;
   operations: Operation[];
-  /** What others have paid that day and cannot take back, before fees. */
-  takings: bigint;
 }
 
 export function byDay(history: Operation[]): Day[] {
   const days: Day[] = [];
   for (const operation of history) {
     const name = day(operation.timeMs);
-    if (days.at(-1)?.name !== name) days.push({ name, operations: [], takings: 0n });
+    if (days.at(-1)?.name !== name) days.push({ name, operations: [] });
     days.at(-1)!.operations.push(operation);
-    // A token that the wallet has made itself is no sale.
-    const isSale = operation.tokenId && operation.returns === undefined && isFinal(operation);
-    if (isSale) days.at(-1)!.takings += operation.amount - operation.lost;
   }
   return days;
+}
+
+/** What others have paid and cannot take back, before fees, by the day's name. */
+export function takingsOf(history: Operation[]): Map<string, bigint> {
+  const own = new Set(
+    history.flatMap(({ kind, problem, payee, amount }) =>
+      kind === "lock" && !problem ? [`${payee.salt} ${amount}`] : [],
+    ),
+  );
+  const takings = new Map<string, bigint>();
+  for (const operation of history) {
+    const { tokenId, returns, asked, amount, lost, timeMs } = operation;
+    if (!tokenId || !isFinal(operation)) continue;
+    // A token that the wallet has made itself is no sale.
+    if (returns !== undefined || own.delete(`${asked?.payee.salt} ${amount}`)) continue;
+    takings.set(day(timeMs), (takings.get(day(timeMs)) ?? 0n) + amount - lost);
+  }
+  return takings;
+}
+
+/** The latest `count` operations, and all others of their days. Oldest first. */
+export async function wholeDays(wallet: Wallet, count: number): Promise<Operation[]> {
+  const all = await wallet.history({ count });
+  const first = all[0] && day(all[0].timeMs);
+  while (all[0] && all[0].number > 0 && day(all[0].timeMs) === first)
+    all.unshift(...(await wallet.history({ before: all[0].number })));
+  return all;
 }
 
 export function memoOf({ asked, request }: Operation): string {
   return (asked ?? request?.terms)?.memo ?? "";
 }
 
-/** Whether each word of the query is in its title, memo, order, amount or date. */
-export function matches(operation: Operation, query: string): boolean {
+/** Whether each word of the query is in its title, memo, order, amount or date, or in the price of the sale that has these `parts`. */
+export function matches(operation: Operation, query: string, parts: Operation[] = []): boolean {
   const { asked, request, amount, timeMs } = operation;
-  const { title, badge } = wordingOf(operation);
+  const { title, badge } = wordingAmong(parts, operation);
+  const price = askedOf(operation, parts) && figure(saleOf(operation, parts).asked);
   const order = (asked ?? request?.terms)?.id;
   const text = folded(
-    [title, badge, memoOf(operation), order, figure(amount), day(timeMs)].join(" "),
+    [title, badge, memoOf(operation), order, figure(amount), price, day(timeMs)].join(" "),
   );
   return folded(query)
     .split(/\s+/)
@@ -50,10 +73,18 @@ export function csvOf(history: Operation[], unit: Unit | undefined): string {
     const { title, change } = wordingOf(operation);
     const words = [memoOf(operation), (asked ?? request?.terms)?.id ?? ""].map(asText);
     const sums = [amount, fee, change].map(plain);
-    return [number, new Date(timeMs).toISOString(), asText(title), status, ...sums, ...words];
+    return [number, localTime(timeMs), asText(title), status, ...sums, ...words];
   });
   const header = ["number", "time", "what", "status", "amount", "fee", "change", "memo", "order"];
   return `\ufeff${[header, ...rows].map((row) => `${row.join()}\r\n`).join("")}`;
+}
+
+/** As RFC 3339 has it, in the day that the screens show. */
+function localTime(timeMs: number): string {
+  const minutes = -new Date(timeMs).getTimezoneOffset();
+  const zone = new Date(Math.abs(minutes) * 60_000).toISOString().slice(11, 16);
+  const clock = new Date(timeMs + minutes * 60_000).toISOString();
+  return minutes === 0 ? clock : clock.replace("Z", (minutes < 0 ? "-" : "+") + zone);
 }
 
 /** A spreadsheet would run a payee's words if they began like a formula. */

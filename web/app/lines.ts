@@ -1,6 +1,6 @@
 // Finding the line of the history that a screen is about.
 
-import { useEffect, useState } from "preact/hooks";
+import { useLayoutEffect } from "preact/hooks";
 import type { Operation } from "../core/index.ts";
 import type { Props } from "./app.tsx";
 import { go, mayBeDone, useLoaded, type Task } from "./hooks.ts";
@@ -29,26 +29,36 @@ export function useLine({ wallet, operations }: Props, number: number): Found | 
   return near && isWhole(near) ? near : far;
 }
 
+const BEGUN = "harbormint-begun";
+
+// A reload can overtake the step from a form to its outcome, and then drops the history entry's state.
+// So the tab remembers what was begun, until the member goes on from the outcome.
+addEventListener("hashchange", () => location.hash.startsWith("#history/") || setBegun(undefined));
+
 /**
  * For a screen that begins an operation of these kinds, and then shows it. After a reload in between it is
  * shown all the same, since an empty form would have the member do it again.
  */
 export function useFollowing(operations: Operation[], kinds: Operation["kind"][]) {
-  const [since] = useState(() => history.state?.since as number | undefined);
-  useEffect(() => {
-    if (since === undefined) return;
-    history.replaceState(null, "");
+  useLayoutEffect(() => {
+    const { form, since } = JSON.parse(sessionStorage.getItem(BEGUN) ?? "{}");
+    if (form !== location.hash) return;
     const begun = operations.find(({ kind, number }) => number >= since && kinds.includes(kind));
     if (begun) go(`history/${begun.number}`, "replace");
   }, []);
   return async (task: Task, begin: () => Promise<Operation>): Promise<void> => {
-    history.replaceState({ since: nextNumber(operations) }, "");
+    setBegun({ form: location.hash, since: nextNumber(operations) });
     const { number } = await begin().catch((error: unknown) => {
-      if (!mayBeDone(error)) history.replaceState(null, "");
+      if (!mayBeDone(error)) setBegun(undefined);
       throw error;
     });
     task.go(`history/${number}`, "replace");
   };
+}
+
+function setBegun(begun: { form: string; since: number } | undefined): void {
+  if (begun) sessionStorage.setItem(BEGUN, JSON.stringify(begun));
+  else sessionStorage.removeItem(BEGUN);
 }
 
 export function nextNumber(operations: Operation[]): number {

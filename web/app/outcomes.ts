@@ -88,7 +88,7 @@ function storyOf(operation: Operation): Story {
     case "transfer": {
       const way = wayOutOf(operation);
       const moved = `The reserve has moved ${amount} from your accounts to the other.`;
-      return usual(operation, way ? CASHED_OUT[way] : moved);
+      return way ? orderedOut(operation, way) : usual(operation, moved);
     }
     case "deposit":
       return operation.status === "elsewhere"
@@ -223,6 +223,14 @@ function receiveStory(operation: OperationOf<"receive" | "receiveLocked">): Stor
       return story;
     }
     case "done":
+      if (operation.returns !== undefined)
+        return {
+          title: "Came back",
+          ...arrived(
+            operation,
+            "This was your own token, so it is no payment. The money is in your wallet again.",
+          ),
+        };
       return arrived(operation, "The money is in your wallet, and the payment is final.");
   }
 }
@@ -250,13 +258,18 @@ function wayOutOf(operation: Operation): ReturnType<typeof wayOut> {
 }
 
 const CASHED_OUT = {
-  bank: "The reserve's keeper transfers it to your bank account, which can take a few days.",
+  bank: "The reserve's keeper transfers it to your bank account, which can take a few days. If the keeper cancels that or the bank sends it back, the money is under Deposit.",
   cash: "The cash waits for you at the counter, unless you have collected it.",
 };
 
+/** The wallet cannot see whether a bank has made the transfer. */
+function orderedOut(operation: Operation, way: "bank" | "cash"): Story {
+  return { ...(way === "bank" && { badge: "Ordered" }), ...usual(operation, CASHED_OUT[way]) };
+}
+
 function redeemStory(operation: OperationOf<"redeem">): Story {
   const way = wayOutOf(operation);
-  if (way && operation.step !== "delivering") return usual(operation, CASHED_OUT[way]);
+  if (way && operation.step !== "delivering") return orderedOut(operation, way);
   const account = operation.payout.account ? "the account" : "a new account of yours";
   if (operation.step !== "delivering")
     return usual(operation, `The reserve has paid ${figure(operation.amount)} into ${account}.`);

@@ -63,7 +63,7 @@ function payersStory(operation: Operation, usual: Story): Partial<Story> {
   const { kind, status, lost, refusal, proof, isUndelivered, cheque, known } = operation;
   if (isUndelivered) {
     const explanation =
-      "The shop has not answered yet. The wallet keeps trying, so do not pay again. If you are at its till, let it scan this.";
+      "The shop has not answered yet. The wallet keeps trying, so do not pay again. If you are at its till, give the cashier the token below.";
     return { title: "Paying", badge: "Waiting", explanation };
   }
   if (kind === "send" && proof)

@@ -1,6 +1,12 @@
 // A sale is a request, the requests for its rest, and all that was paid for them.
 
-import { saleIn, type Operation, type Terms } from "../core/index.ts";
+import {
+  saleIn,
+  type OpenRequest,
+  type Operation,
+  type Terms,
+  type Wallet,
+} from "../core/index.ts";
 
 export interface Sale {
   asked: bigint;
@@ -49,11 +55,30 @@ export function saleOf(operation: Operation, history: Operation[]): Sale {
   return sale!;
 }
 
+/** Returns what finds the payments of an operation's sale, without going through the history for each. */
+export function partsIn(history: Operation[]): (operation: Operation) => Operation[] {
+  const sales = new Map<string | undefined, Operation[]>();
+  for (const operation of history) {
+    const id = restIdOf(operation);
+    if (id) sales.set(id, [...(sales.get(id) ?? []), operation]);
+  }
+  return (operation) => sales.get(restIdOf(operation)) ?? [];
+}
+
 /** What is still to be asked for. */
 export function missingOf(operation: Operation, history: Operation[]): bigint {
   if (!askedOf(operation, history)) return 0n;
   const { asked, got } = saleOf(operation, history);
   return asked - got;
+}
+
+/** The sale of that request, if it is on the wallet's list. */
+export async function openSaleOf(
+  wallet: Wallet,
+  { payee }: Terms,
+): Promise<OpenRequest | undefined> {
+  const sales = await wallet.openRequests();
+  return sales.find(({ terms }) => saleIn(terms.payee.salt) === saleIn(payee.salt));
 }
 
 /** The id of each request for the rest of this one. */

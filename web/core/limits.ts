@@ -106,8 +106,10 @@ export const WAITING_REQUESTS_MAX = 1000;
 export const HEAD_NOTES_PER_DENOMINATION = 8;
 export const PILE_PAGE_NOTES = 64;
 export const SCAN_OPERATIONS_MAX = 1000;
-/** Of the latest requests, whether or not they are paid. */
-export const LISTED_REQUESTS_MAX = 50;
+/** Of the requests whose sales may be open. */
+export const LISTED_REQUESTS_MAX = 1000;
+/** After so many new requests, those that are paid leave the list. */
+export const UNSORTED_REQUESTS_MAX = 50;
 /** Each guess at another device's inputs takes 65,536 hashes. */
 export const RESTORE_GUESSES_MAX = 8;
 export const CHANGE_ROUNDS_MAX = 64;

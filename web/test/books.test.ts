@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { byDay, csvOf, matches } from "../app/books.ts";
+import { csvOf, matches, takingsOf } from "../app/books.ts";
 import { Simulation } from "./simulation.ts";
 
 test("a stall's books have its takings, find its memos, and keep a formula as text", async (t) => {
@@ -17,10 +17,7 @@ test("a stall's books have its takings, find its memos, and keep a formula as te
   await wallet.accept((await world.run(ada.wallet.send(9n))).token!);
   const history = await wallet.history();
 
-  assert.deepEqual(
-    byDay(history).map(({ takings }) => takings),
-    [1290n],
-  );
+  assert.deepEqual([...takingsOf(history).values()], [1290n]);
   const found = history.filter((it) => matches(it, "LARGE cafe"));
   assert.deepEqual(
     found.map(({ amount }) => amount),

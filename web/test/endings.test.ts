@@ -106,7 +106,10 @@ test("a payment with no network sets no note aside, and one whose change is late
   assert.equal(await ada.spendable(), 64n);
 
   ada.network = UNANSWERED;
-  await assert.rejects(world.run(ada.wallet.send(5n)), { code: 724, message: /nothing was paid/ });
+  await assert.rejects(world.run(ada.wallet.send(5n)), {
+    code: 724,
+    message: /payee has got nothing.*counts towards your next try/,
+  });
   ada.network = SOUND;
   await world.run(ada.wallet.resume());
   assert.equal((await ada.purse()).operations.at(-1)!.kind, "change");

@@ -2,11 +2,12 @@ import type { VNode } from "preact";
 import { useLayoutEffect, useState } from "preact/hooks";
 import type { Operation, Wallet } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
-import { byDay, csvOf, matches, memoOf } from "../books.ts";
+import { byDay, csvOf, matches, memoOf, takingsOf, wholeDays } from "../books.ts";
 import { useLoaded, useTask } from "../hooks.ts";
 import { nextNumber } from "../lines.ts";
 import { isWorthShowing, wordingAmong } from "../outcomes.ts";
-import { figure, time } from "../wording.ts";
+import { partsIn } from "../sales.ts";
+import { day, figure, time } from "../wording.ts";
 import { Form } from "./layout.tsx";
 import { ReviewedForm, useReview, type Proposal } from "./review.tsx";
 
@@ -26,11 +27,12 @@ export function History({ wallet, operations, windDown }: Props): VNode {
   const [count, setCount] = useState(before?.count ?? 0);
   const [query, setQuery] = useState(before?.query ?? "");
   const isSearching = query.trim() !== "";
-  const load = () => wallet.history({ count: isSearching ? Infinity : count });
-  const older = useLoaded(load, [count, isSearching, operations]) ?? before?.older ?? [];
+  const wanted = isSearching ? Infinity : Math.max(count, PAGE_OPERATIONS);
+  const older =
+    useLoaded(() => wholeDays(wallet, wanted), [wanted, operations]) ?? before?.older ?? [];
   useLayoutEffect(() => {
     left = undefined;
-    if (before) scrollTo(0, before.top);
+    scrollTo(0, before?.top ?? 0);
   }, []);
   const exporting = useTask();
 
@@ -38,10 +40,19 @@ export function History({ wallet, operations, windDown }: Props): VNode {
   const history = [...known.values()].filter(isWorthShowing).sort((a, b) => b.number - a.number);
   if (history.length === 0 && known.size === nextNumber(operations))
     return <p class="quiet">Nothing yet. {windDown ? "" : "Deposit, or have someone pay you."}</p>;
-  const found = isSearching ? history.filter((it) => matches(it, query)) : history;
+  const [partsOf, first] = [partsIn(history), nextNumber(operations) - wanted];
+  const isListed = (it: Operation) =>
+    it.number >= first || operations.some(({ number }) => number === it.number);
+  const found = history.filter((it) =>
+    isSearching ? matches(it, query, partsOf(it)) : isListed(it),
+  );
   const shown = isSearching ? found.slice(0, Math.max(count, PAGE_OPERATIONS)) : found;
-  const hasMore = shown.length < found.length || known.size < nextNumber(operations);
-  const days = byDay(shown);
+  const hasMore = shown.length < found.length || first > 0;
+  const [days, takings] = [byDay(shown), takingsOf(history.toReversed())];
+  // An operation that is not over is listed however old it is, and the rest of its day may not be loaded.
+  const oldest = older[0];
+  const isWhole = (name: string, { number }: Operation) =>
+    !!oldest && (oldest.number === 0 || (number > oldest.number && name !== day(oldest.timeMs)));
   const leave = () => (left = { wallet, count, query, older, top: scrollY });
   return (
     <>
@@ -55,22 +66,20 @@ export function History({ wallet, operations, windDown }: Props): VNode {
       />
       {found.length === 0 && isSearching && <p class="quiet">Nothing in the history has that.</p>}
       <ul class="card history" hidden={shown.length === 0} onClick={leave}>
-        {days.map(({ name, operations, takings }, i) => [
+        {days.map(({ name, operations }, i) => [
           <li key={`${name} ${i}`} class="pair day">
             <small>{name}</small>
-            {takings > 0n && !(hasMore && i === days.length - 1) && (
-              <small>Taken: {figure(takings)}</small>
+            {takings.has(name) && isWhole(name, operations[0]!) && (
+              <small>Taken: {figure(takings.get(name)!)}</small>
             )}
           </li>,
           ...operations.map((operation) => (
-            <Row key={operation.number} {...{ operation, history }} />
+            <Row key={operation.number} operation={operation} history={partsOf(operation)} />
           )),
         ])}
       </ul>
       {hasMore && (
-        <button
-          onClick={() => setCount((isSearching ? shown.length : known.size) + PAGE_OPERATIONS)}
-        >
+        <button onClick={() => setCount((isSearching ? shown.length : wanted) + PAGE_OPERATIONS)}>
           Show older
         </button>
       )}

@@ -1,8 +1,9 @@
 import type { ComponentChildren } from "preact";
-import { useState } from "preact/hooks";
+import { useLayoutEffect, useState } from "preact/hooks";
 import { mayBeDone, useIsLong, useIsOnline, type Task } from "../hooks.ts";
 
 export function Screen({ title, children }: { title: string; children: ComponentChildren }) {
+  useLayoutEffect(() => scrollTo(0, 0), []);
   return (
     <main>
       <header>

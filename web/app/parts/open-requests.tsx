@@ -3,7 +3,7 @@ import type { Props } from "../app.tsx";
 import { useLoaded } from "../hooks.ts";
 import { figure, when } from "../wording.ts";
 
-/** The member's requests that nobody has paid yet, newest first. */
+/** The member's sales that are not paid in full, newest first. */
 export function OpenRequests({ wallet, operations }: Props): VNode | null {
   const requests = useLoaded(() => wallet.openRequests(), [operations]) ?? [];
   if (requests.length === 0) return null;
@@ -11,7 +11,7 @@ export function OpenRequests({ wallet, operations }: Props): VNode | null {
     <>
       <h2>Open requests</h2>
       <ul class="card history" aria-label="Open requests">
-        {requests.toReversed().map(({ request, terms, timeMs }) => (
+        {requests.toReversed().map(({ request, terms, missing, timeMs }) => (
           <li key={request}>
             <a href={`#ask/${request}`}>
               <span>
@@ -20,7 +20,7 @@ export function OpenRequests({ wallet, operations }: Props): VNode | null {
                 </b>
                 <small>{when(timeMs)}</small>
               </span>
-              <b class="quiet">{figure(terms.amount)}</b>
+              <b class="quiet">{figure(missing)}</b>
             </a>
           </li>
         ))}

@@ -3,26 +3,25 @@
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { paymentCode, type Enrolment, type Wallet } from "../../core/index.ts";
-import { bankDetails, remember } from "../bank-details.ts";
+import { bankDetails, expectMoney, remember } from "../bank-details.ts";
 import { useRepeatedly } from "../hooks.ts";
 import { figure } from "../wording.ts";
 import { RESERVE_PAUSE_MS } from "./accounts.tsx";
 import { Copy } from "./layout.tsx";
 import { Qr } from "./qr.tsx";
 
-/** A transfer over a long weekend, and a keeper who imports once a week. */
-const EXPECTED_MS = 14 * 24 * 3600 * 1000;
 const ARRIVAL_PAUSE_MS = 30_000;
 
-export function useEnrolment(wallet: Wallet, isWanted: boolean): Enrolment | undefined {
+export function useEnrolment(wallet: Wallet): Enrolment | undefined {
   const [enrolment, setEnrolment] = useState<Enrolment>();
   const ask = async () => {
-    if (enrolment || !isWanted) return;
+    if (enrolment) return;
     const answer = await wallet.enrol();
-    if (answer.bank) remember(wallet, { hasBank: true, expectsUntilMs: Date.now() + EXPECTED_MS });
+    remember(wallet, { hasBank: !!answer.bank });
+    expectMoney(wallet);
     setEnrolment(answer);
   };
-  useRepeatedly(ask, RESERVE_PAUSE_MS, [enrolment, isWanted]);
+  useRepeatedly(ask, RESERVE_PAUSE_MS, [enrolment]);
   return enrolment;
 }
 
@@ -58,18 +57,25 @@ export function PayIn(props: { wallet: Wallet; enrolment: Enrolment; lacking: bi
   );
 }
 
-/** To ask shows the reserve when this wallet is open, so it asks only after the member has looked up how to pay in. */
-export function Arrival({ wallet }: { wallet: Wallet }): VNode | null {
+/** To ask shows the reserve when this wallet is open, so it asks only after the member has looked up how to pay in, or has ordered a transfer that may come back, or if the mint is closing. */
+export function Arrival({
+  wallet,
+  isClosing,
+}: {
+  wallet: Wallet;
+  isClosing: boolean;
+}): VNode | null {
   const [held, setHeld] = useState(0n);
   const ask = async () => {
-    if ((bankDetails(wallet).expectsUntilMs ?? 0) < Date.now()) return;
+    if (!isClosing && (bankDetails(wallet).expectsUntilMs ?? 0) < Date.now()) return;
     setHeld(await wallet.paidIn());
   };
-  useRepeatedly(ask, ARRIVAL_PAUSE_MS, [wallet]);
+  useRepeatedly(ask, ARRIVAL_PAUSE_MS, [wallet, isClosing]);
   if (held === 0n) return null;
   return (
     <a class="notice good" href="#deposit">
-      {figure(held)} has come to your account. Deposit it to spend it.
+      {figure(held)} has come to your account.{" "}
+      {isClosing ? "It is under Reserve." : "Deposit it to spend it."}
     </a>
   );
 }

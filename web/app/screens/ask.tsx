@@ -10,7 +10,7 @@ import { useLine } from "../lines.ts";
 import { AmountField } from "../parts/fields.tsx";
 import { Copy, Form, Headline, Screen } from "../parts/layout.tsx";
 import { Qr } from "../parts/qr.tsx";
-import { askedOf, missingOf, restId } from "../sales.ts";
+import { askedOf, isRestId, missingOf, openSaleOf, restId } from "../sales.ts";
 import { waiting } from "../waiting.ts";
 import { amountOf, figure } from "../wording.ts";
 import { TakeToken } from "./receive.tsx";
@@ -55,7 +55,7 @@ export function AskForRest({ number, ...props }: Props & { number: number }): nu
     const { operation, history } = line;
     const [asked, amount] = [askedOf(operation, history), missingOf(operation, history)];
     if (!asked || amount <= wallet.mint.noteFee) return go(`history/${number}`, "replace");
-    ask(wallet, { amount, id: restId(asked), memo: asked.memo, restOf: asked });
+    void askForRest(wallet, asked, amount).catch(() => go(`history/${number}`, "replace"));
   }, [!line]);
   return null;
 }
@@ -63,15 +63,18 @@ export function AskForRest({ number, ...props }: Props & { number: number }): nu
 export function Asking({ request, ...props }: Props & { request: string }): VNode | null {
   const { wallet, operations } = props;
   const terms = useMemo(() => termsOf(request), [request]);
-  const dismissing = useTask();
+  const [dismissing, asking] = [useTask(), useTask()];
   const state = useLoaded(async () => {
-    const isListed = (await wallet.openRequests()).some((it) => it.request === request);
-    return { isListed, payment: await wallet.paymentOf(request).catch(() => undefined) };
+    const sale = terms && (await openSaleOf(wallet, terms));
+    return { sale, payment: await wallet.paymentOf(request).catch(() => undefined) };
   }, [operations]);
   if (!terms) return <Ask {...props} />;
   if (!state) return null;
-  const { isListed, payment } = state;
-  const isOpen = !payment && (isListed || waiting.get(terms.payee.salt)?.request === request);
+  const { sale, payment } = state;
+  // A request that the store has failed to list is still awaited.
+  const awaited = waiting.get(terms.payee.salt);
+  const isUntouched = !payment && !isRestId(terms.id) && awaited?.taken.length === 0;
+  const isOpen = sale ? sale.request === request && sale.missing === terms.amount : isUntouched;
   const link = `${location.origin}${location.pathname}#${request}`;
   const dismiss = () => wallet.dismissRequest(request).then(() => go("receive", "replace"));
   return (
@@ -80,8 +83,15 @@ export function Asking({ request, ...props }: Props & { request: string }): VNod
         <Headline label="Amount" text={figure(terms.amount)} />
         {terms.memo && <bdi class="memo">{terms.memo}</bdi>}
         {isOpen && <Qr text={link} isWhole />}
-        <p>{payment ? ANSWERED : isOpen ? OPEN : NOT_KEPT}</p>
+        <p>{isOpen ? OPEN : payment ? ANSWERED : sale ? OUTDATED : NOT_KEPT}</p>
       </section>
+      {sale && !isOpen && (
+        <Form
+          task={asking}
+          action={`Ask for the missing ${figure(sale.missing)}`}
+          onSubmit={() => askForRest(wallet, terms, sale.missing)}
+        />
+      )}
       {payment && (
         <a class="button primary" href={`#history/${payment.number}`}>
           See that payment
@@ -89,21 +99,28 @@ export function Asking({ request, ...props }: Props & { request: string }): VNod
       )}
       <TakeToken {...props} request={request} />
       {isOpen && <Copy label="Request" text={link} />}
-      {isListed && (
-        <Form task={dismissing} action="Remove this request" isMinor onSubmit={dismiss} />
-      )}
+      {sale && <Form task={dismissing} action="Remove this request" isMinor onSubmit={dismiss} />}
     </Screen>
   );
 }
 
 const OPEN = "Let the payer scan this, and then scan the payment that they show you.";
 const ANSWERED = "You have taken a payment for this request already.";
+const OUTDATED = "This sale now lacks another amount.";
 const NOT_KEPT =
   "This request is no longer on the wallet's list. If it has been paid, scan the payment. If not, make a new one.";
 
 /** The request is in the address, so that a reload shows it again. */
 function ask(wallet: Wallet, wish: Wish): void {
   go(`ask/${wallet.request(wish)}`, "replace");
+}
+
+/** A wallet pays one request only once, so a sale keeps its request for as long as that amount is missing. */
+async function askForRest(wallet: Wallet, asked: Terms, amount: bigint): Promise<void> {
+  const sale = await openSaleOf(wallet, asked);
+  if (sale?.missing === amount && sale.terms.amount === amount)
+    go(`ask/${sale.request}`, "replace");
+  else ask(wallet, { amount, id: restId(asked), memo: asked.memo, restOf: asked });
 }
 
 function termsOf(request: string): Terms | undefined {

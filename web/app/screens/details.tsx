@@ -140,7 +140,7 @@ function StillOpen(
   const { wallet, operations, operation } = props;
   const [{ payee, amount, memo }, own] = [operation.shown!, operation.asked?.payee.salt ?? ""];
   const requests = useLoaded(() => wallet.openRequests(), [operations]);
-  const open = requests?.find(({ terms }) => terms.payee.salt === payee.salt);
+  const open = requests?.find(({ terms }) => saleIn(terms.payee.salt) === saleIn(payee.salt));
   if ((requests && !open) || saleIn(own) === saleIn(payee.salt)) return null;
   return (
     <>

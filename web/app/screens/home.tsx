@@ -1,7 +1,9 @@
 import { cashedOut, isSilence, type WindDown } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
-import { useIsOnline } from "../hooks.ts";
+import { useIsOnline, useLoaded } from "../hooks.ts";
 import { useAccounts } from "../parts/accounts.tsx";
+import { CashOuts } from "../parts/cash-outs.tsx";
+import { Gathering } from "../parts/gathering.tsx";
 import { History } from "../parts/history.tsx";
 import { Copy, Headline, Icon, Offline } from "../parts/layout.tsx";
 import { Arrival } from "../parts/pay-in.tsx";
@@ -60,8 +62,9 @@ export function Home(props: Props & { trouble: unknown; isSlow: boolean; hasJust
       {isSlow && !isMintSilent && (
         <p class="notice wait">The wallet is waiting for an answer. It keeps trying.</p>
       )}
-      {windDown && <Closing windDown={windDown} />}
-      {!windDown && <Arrival wallet={wallet} />}
+      {windDown && <Closing {...{ wallet, operations, windDown }} />}
+      <Arrival wallet={wallet} isClosing={!!windDown} />
+      <CashOuts wallet={wallet} />
       <News {...props} />
       {offer && <Offer wallet={wallet} restore={offer} />}
       {isEmpty && (
@@ -82,23 +85,36 @@ export function Home(props: Props & { trouble: unknown; isSlow: boolean; hasJust
   );
 }
 
-export function Closing({ windDown: { notice, successor } }: { windDown: WindDown }) {
+export function Closing(props: Pick<Props, "wallet" | "operations"> & { windDown: WindDown }) {
+  const { wallet, operations, windDown } = props;
+  const { notice, successor } = windDown;
+  const isShared = useLoaded(
+    async () => successor && wallet.sharesReserveWith(successor),
+    [successor],
+  );
   return (
     <section class="card urgent">
       <h3>This mint is closing</h3>
       <p>It takes no more deposits. Spend or redeem your money while it runs. Its operators say:</p>
       <p class="memo">{notice}</p>
+      <Gathering {...{ wallet, operations }} />
       {successor && (
         <small>
-          They name another mint. Join it in another browser, with this code. If it has the same
-          reserve, copy your account from its Deposit screen, and redeem to that account here. Money
-          that you have redeemed already can be paid there under Reserve.
+          They name another mint. Join it in another browser, with this code.{" "}
+          {isShared === true ? SAME_RESERVE : isShared === false ? OTHER_RESERVE : UNKNOWN_RESERVE}
         </small>
       )}
       {successor && <Copy label="The other mint's invite code" text={successor} />}
     </section>
   );
 }
+
+const SAME_RESERVE =
+  "It has the same reserve. Copy your account from its Deposit screen, and redeem to that account here. Money that you have redeemed already can be paid there under Reserve.";
+const OTHER_RESERVE =
+  "It has another reserve, so no money can be paid from here to your account there. Redeem it to your bank or in cash, and pay it in there.";
+const UNKNOWN_RESERVE =
+  "It has not answered yet, so the wallet cannot tell how your money gets there.";
 
 /** Says why money is missing, until the member does something else. */
 export function News({ wallet, operations, isSeekingDeposits }: Props) {

@@ -112,5 +112,6 @@ function Asked({ request, wallet }: Pick<Props, "wallet"> & { request: string })
 const FOR_SHOP = "Once the shop has it, you cannot take it back.";
 const UNLOCKED =
   "Nothing is paid yet. The mint cannot lock this payment now, so whoever scans it first can take the money. Show it only to the payee.";
-const LATER = "You are offline. The wallet sends it once it can, or a till can scan it.";
+const LATER =
+  "You are offline. The wallet sends it once it can, or the cashier can enter its token.";
 const OFFLINE = "You are offline, so the payee must scan your payment.";

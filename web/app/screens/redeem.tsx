@@ -4,7 +4,8 @@ import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { AccountText, type BankAccount, type Wallet } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
-import { bankDetails, remember } from "../bank-details.ts";
+import { bankDetails, expectMoney, remember } from "../bank-details.ts";
+import { useLoaded } from "../hooks.ts";
 import { useFollowing } from "../lines.ts";
 import { useAccounts } from "../parts/accounts.tsx";
 import { AmountField, CodeField, TextField } from "../parts/fields.tsx";
@@ -23,14 +24,15 @@ interface Prepared {
 }
 
 export function Redeem(props: Props): VNode {
-  const { wallet, balance, operations } = props;
+  const { wallet, balance, operations, windDown } = props;
   const [typed, setTyped] = useState("");
   const [isForOther, setIsForOther] = useState(false);
   const [account, setAccount] = useState("");
   const [review, follow] = [useReview(balance.spendable), useFollowing(operations, ["redeem"])];
   const { way, fields, prepare } = useWayOut(wallet, ["cash", "reserve"]);
   const toReserve = (amount: bigint) => {
-    const to = isForOther ? AccountText.format(AccountText.parse(account)) : undefined;
+    const usual = windDown && wallet.account;
+    const to = isForOther ? AccountText.format(AccountText.parse(account)) : usual;
     const isOwn = !to || to === wallet.account;
     const own = to ? "Your account at the reserve" : "A new account of yours at the reserve";
     const question = {
@@ -50,7 +52,7 @@ export function Redeem(props: Props): VNode {
       carryOut: (signal) => follow(review.task, () => wallet.redeem(amount, to, signal, quote.fee)),
     };
   };
-  const where = `, to ${isForOther ? "another account" : "a new account of yours"} at the reserve`;
+  const where = `, to ${isForOther ? "another account" : windDown ? "your account" : "a new account of yours"} at the reserve`;
   return (
     <Screen title="Redeem">
       <ReviewedForm review={review} action="Redeem" propose={redeem}>
@@ -121,7 +123,11 @@ function useWayOut(wallet: Wallet, others: Way[]) {
   const [known] = useState(() => bankDetails(wallet));
   const [way, setWay] = useState<Way>(known.hasBank ? "bank" : others.at(-1)!);
   const [bank, setBank] = useState<BankAccount>(known.payee ?? { iban: "", name: "" });
-  const ways: Way[] = wallet.mint.unit ? ["bank", ...others] : others;
+  const hasBank = useLoaded(
+    async () => wallet.mint.unit && (known.hasBank || !!(await wallet.enrol()).bank),
+    [],
+  );
+  const ways: Way[] = (hasBank ?? known.hasBank) ? ["bank", ...others] : others;
   /** If the member has `asked` for all, what is finer than a bank counts stays behind. */
   const prepare = async (asked: bigint, isAll: boolean): Promise<Prepared> => {
     const { cashOut, payee, reference, step } = await wallet.enrol(
@@ -130,6 +136,7 @@ function useWayOut(wallet: Wallet, others: Way[]) {
     const amount = isAll && asked > step ? asked - (asked % step) : asked;
     if (amount % step !== 0n) throw new Error(`The amount must be a multiple of ${figure(step)}.`);
     if (payee) remember(wallet, { hasBank: true, payee });
+    expectMoney(wallet);
     const question = payee
       ? {
           title: `Transfer ${figure(amount)} to this bank account?`,

@@ -4,11 +4,11 @@ import type { VNode } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { AccountText } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
-import { remember } from "../bank-details.ts";
 import { useLoaded, useRepeatedly, useTask } from "../hooks.ts";
 import { nextNumber, useFollowing } from "../lines.ts";
 import { wordingOf } from "../outcomes.ts";
 import { AccountsCard, OtherAccounts, RESERVE_PAUSE_MS, useAccounts } from "../parts/accounts.tsx";
+import { CashOuts } from "../parts/cash-outs.tsx";
 import { AmountField, CodeField } from "../parts/fields.tsx";
 import { Form, Screen } from "../parts/layout.tsx";
 import { PayIn, useEnrolment } from "../parts/pay-in.tsx";
@@ -28,7 +28,7 @@ export function Deposit(props: Props) {
   const waiting = operations.filter(
     ({ kind, status }) => kind === "deposit" && status === "pending",
   );
-  const enrolment = useEnrolment(wallet, !windDown);
+  const enrolment = useEnrolment(wallet);
   const fee = useLoaded(async () => (await wallet.reserveTerms()).transferFee, [enrolment]) ?? 0n;
   const holdings = accounts.holdings.filter(({ amount }) => amount > fee);
   const most = holdings.reduce((sum, { amount }) => sum + amount - fee, 0n);
@@ -44,17 +44,15 @@ export function Deposit(props: Props) {
     };
     return {
       question: quote.fee || quote.reserveFee ? question : undefined,
-      async carryOut(signal) {
-        await follow(review.task, () => wallet.deposit(amount, signal));
-        remember(wallet, { expectsUntilMs: 0 });
-      },
+      carryOut: (signal) => follow(review.task, () => wallet.deposit(amount, signal)),
     };
   };
   return (
     <Screen title={windDown ? "Reserve" : "Deposit"}>
       {blocked && <p class="notice bad">{blocked}</p>}
-      {windDown && <Closing windDown={windDown} />}
+      {windDown && <Closing {...{ wallet, operations, windDown }} />}
       <AccountsCard {...{ wallet, windDown, accounts }} hasBank={!!enrolment?.bank} />
+      {enrolment && <CashOuts wallet={wallet} isThorough />}
       {!windDown && !review.question && <PlayMoney {...{ wallet, operations }} />}
       {!review.task.isBusy &&
         waiting.map(({ amount }) => (

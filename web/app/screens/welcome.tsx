@@ -1,5 +1,5 @@
 import { useEffect, useState } from "preact/hooks";
-import { InviteText, RequestText } from "../../core/index.ts";
+import { InviteText, isSilence, RequestText } from "../../core/index.ts";
 import type { Join } from "../app.tsx";
 import { go, useTask } from "../hooks.ts";
 import { CodeField, WordsField } from "../parts/fields.tsx";
@@ -39,6 +39,12 @@ export function Welcome(props: { route: string; join: Join }) {
           onScan={setInvite}
         />
         {isRestoring && <WordsField value={words} onChange={setWords} />}
+        {isRestoring && isSilence(task.error) && (
+          <p class="notice wait">
+            If the mint has closed, the reserve's keeper has another invite code, with which your
+            words reach your money at the reserve.
+          </p>
+        )}
       </Form>
       <button class="link" onClick={() => setWords(isRestoring ? undefined : "")}>
         {isRestoring ? "Start a new wallet instead" : "I already have 12 words"}

@@ -77,6 +77,8 @@ export const Enrolled = struct({
   objection: option(line),
 });
 
+const Recall = struct({ reserve: bytes32, member: bytes32, nonce: bytes32 });
+
 /** Why a transfer is refused for ever. */
 export interface Refusal {
   code: number;
@@ -149,6 +151,17 @@ export class Reserve {
     const digest = hash("reserve/enrolment", Enrolment.write(statement));
     const body = JSON.stringify({ statement, signature: sign(secret, digest) });
     return this.#ask("/members", "enrolled", Enrolled, (it) => it.enrolment === digest, body);
+  }
+
+  /** Asks for the cash that waits at the counter to go back to the account with this `secret`. Only a balance proves it. */
+  recallCash(secret: Hex): Promise<void> {
+    const statement = {
+      reserve: this.reserve.identity,
+      member: publicKey(secret),
+      nonce: random32(),
+    };
+    const signature = sign(secret, hash("reserve/cash-recall", Recall.write(statement)));
+    return this.#call("/members/cash-recalls", JSON.stringify({ statement, signature }), () => {});
   }
 
   terms(): Promise<Terms> {

@@ -15,9 +15,20 @@ import {
   tooLittleAtReserve,
 } from "./operations/accounts.ts";
 import type { Holding } from "./operations/accounts.ts";
-import { checkCashOuts, enrol, type Enrolment } from "./operations/bank.ts";
+import {
+  checkCashOuts,
+  enrol,
+  waitingCashOuts,
+  type CashOut,
+  type Enrolment,
+} from "./operations/bank.ts";
 import { AlreadyPaid, openRequest, paymentFor } from "./operations/pay.ts";
-import { Till, type OpenRequest, type Wish } from "./operations/requests.ts";
+import type { OpenRequest } from "./operations/open-sales.ts";
+import type { Pointer } from "./operations/pointers.ts";
+import { preparedFrom } from "./operations/prepared.ts";
+import { Till, type Wish } from "./operations/requests.ts";
+import { pointerTo } from "./operations/send.ts";
+import { refuseStranding, sharesReserve } from "./operations/successor.ts";
 import { backupOf, type Backup } from "./backup.ts";
 import { ascending, reach } from "./plan/change.ts";
 import { checkPayment, dropSpent, unspentOf } from "./operations/check.ts";
@@ -232,6 +243,22 @@ export class Wallet {
     return held!;
   }
 
+  /** What waits at the counter or for the keeper's bank transfer. `isThorough` also finds another device's cash, after `enrol`. */
+  cashOuts({ isThorough = false } = {}): Promise<CashOut[]> {
+    return waitingCashOuts(this.#context, isThorough);
+  }
+
+  /** Moves all that waits at the counter to the standing account. It is safe to repeat. */
+  async recallCash(): Promise<void> {
+    await this.#upkeep.follow();
+    await this.#context.reserve.recallCash(this.#context.secrets.account());
+  }
+
+  /** Whether the mint with this invite code has this one's reserve, so that money can be paid to an account for it. */
+  sharesReserveWith(invite: string): Promise<boolean> {
+    return sharesReserve(this.#context, invite);
+  }
+
   async reserveTerms(): Promise<ReserveTerms> {
     await this.#upkeep.follow();
     return this.#context.reserve.terms();
@@ -257,7 +284,11 @@ export class Wallet {
     const isOnline = !this.#context.gateways.connection.isOffline();
     const [kind, { terms }] = [kindFor(request, await this.#read(), isOnline && mayLock), request];
     checkAmount(kind, terms.amount, this.mint);
-    const quote = await this.#quotePayment(purposeOf(request, kind), terms.amount);
+    const quote = await this.#quotePayment(
+      purposeOf(request, kind),
+      terms.amount,
+      pointerTo(this.#context, request),
+    );
     return { ...quote, terms, isLocked: kind === "lock" };
   }
 
@@ -376,12 +407,12 @@ export class Wallet {
     return this.#till.request(wish);
   }
 
-  /** Those of the latest requests without `deliverTo` that have no payment and have not expired. Oldest first. */
+  /** One for each sale without `deliverTo` that is not paid in full and has not expired. Oldest first. */
   openRequests(): Promise<OpenRequest[]> {
     return this.#till.openRequests();
   }
 
-  /** Takes a request off that list. A token for it is still taken. */
+  /** Takes a request's sale off that list. A token for it is still taken. */
   dismissRequest(request: string): Promise<void> {
     return this.#till.dismiss(request);
   }
@@ -401,7 +432,8 @@ export class Wallet {
 
   /**
    * Has the reserve pay all of the amount, or nothing: to the account `to`, or else to a fresh one of the
-   * member's own. Where merging would cost a fee or is refused, notes that fill several requests are paid
+   * member's own, or to the standing one if the mint is closing.
+   * Where merging would cost a fee or is refused, notes that fill several requests are paid
    * out in parts, and another device could spend some in between (723).
    */
   async redeem(
@@ -416,6 +448,10 @@ export class Wallet {
     if (payout.account === this.mint.id)
       throw new Problem(Code.badPayout, "That is the mint's own account.");
     await this.#upkeep.catchUp();
+    if (payout.account) await refuseStranding(this.#context, payout.account);
+    // Only the mint can tell the words a fresh account's key, and a closing one will not for long.
+    else if (amendedFor(this.mint, await this.#read()).windDown)
+      payout.account = AccountText.parse(this.account);
     const begin: Payment["begin"] = (purse, chosen) => {
       // With the largest note last, only the last part has change.
       const notes = ascending(chosen);
@@ -554,6 +590,7 @@ export class Wallet {
     if (amount !== undefined) checkAmount("redeem", amount, this.mint);
     const account = AccountText.parse(to);
     await this.#upkeep.follow();
+    await refuseStranding(this.#context, account);
     return planTransfer(this.#context, await this.#read(), account, amount);
   }
 
@@ -566,9 +603,10 @@ export class Wallet {
     return begun ? this.finish(begun) : this.#deposit(amount, signal);
   }
 
-  async #quotePayment(purpose: Purpose, amount: bigint): Promise<Quote> {
+  async #quotePayment(purpose: Purpose, amount: bigint, pointer?: Pointer): Promise<Quote> {
     const isOffline = this.#context.gateways.connection.isOffline();
-    return quotePayment(purpose, amount, await this.#look(gather), this.#context, isOffline);
+    const from = await this.#look((it) => preparedFrom(it, this.mint.noteFee, pointer));
+    return quotePayment(purpose, amount, await this.#look(gather), this.#context, isOffline, from);
   }
 
   /** The signal is tested inside the write, so what the member has left is either written by then or never. */

@@ -23,6 +23,13 @@ export interface Enrolment {
   step: bigint;
 }
 
+/** Money that the member has asked the reserve to pay out, and that is still there. */
+export interface CashOut {
+  amount: bigint;
+  /** Without one it waits at the counter. */
+  payee: BankAccount | undefined;
+}
+
 const PAYEE_BYTES_MAX = 1000;
 const HOLDING_PREFIX = bytesToHex(utf8ToBytes("harbormint hold"));
 
@@ -67,6 +74,19 @@ export async function checkCashOuts(context: Context): Promise<void> {
     if (held! > 0n) await enrolAgain({ ...context, reserve: reserve.impatient }, account);
     else await store.update((purse) => delete cashOutAt(purse, account)?.isWaiting);
   }
+}
+
+/** Unless it `isThorough`, it asks only about the addresses that this device has paid and has not seen empty. */
+export async function waitingCashOuts(
+  { store, reserve }: Context,
+  isThorough: boolean,
+): Promise<CashOut[]> {
+  const { cashOuts = [] } = await store.read();
+  const asked = cashOuts.filter(({ isWaiting, payee }) => isWaiting || (isThorough && !payee));
+  if (asked.length === 0) return [];
+  const amounts = await reserve.balances(asked.map(({ account }) => account));
+  const all = asked.map(({ payee }, i) => ({ amount: amounts[i]!, payee: payee ?? undefined }));
+  return all.filter(({ amount }) => amount > 0n);
 }
 
 function cashOutAt({ cashOuts }: Purse, account: Hex | null) {

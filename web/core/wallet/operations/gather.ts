@@ -29,6 +29,8 @@ export interface Need {
   freshFrom?: number;
   /** A change must first point a restore to the payment's tag. */
   needsPointer?: boolean;
+  /** An earlier try has made that change. */
+  hasPointer?: boolean;
   countMax: number;
 }
 
@@ -46,17 +48,19 @@ export function needsOf(
   amount: bigint,
   purse: Purse,
   { mint, store }: Pick<Context, "mint" | "store">,
+  preparedFrom?: number,
 ): { best: Need; least: Need } {
   const [{ isKeysetClosed }, fee] = [purse, mint.noteFee];
   const exact = { amount, isExact: true };
   const lock = { ...exact, amount: price(amount, fee), countMax: INPUT_NOTES_MAX };
-  const pointed = { ...lock, freshFrom: nextNumber(purse), needsPointer: true };
+  const [first, hasPointer] = [preparedFrom ?? nextNumber(purse), preparedFrom !== undefined];
+  const pointed = { ...lock, freshFrom: first, needsPointer: true, hasPointer };
   switch (kind) {
     case "send":
     case "delivery": {
       const least = { ...exact, countMax: kind === "send" ? TOKEN_NOTES_MAX : DELIVERED_NOTES_MAX };
       if (isKeysetClosed) return { best: least, least };
-      const freshFrom = store.isNeverCopied ? undefined : nextNumber(purse);
+      const freshFrom = store.isNeverCopied ? undefined : first;
       return { best: { ...least, isShort: true, freshFrom }, least };
     }
     case "lock":

@@ -16,6 +16,7 @@ import { nextNumber } from "../store/past.ts";
 import { gather } from "../store/pile.ts";
 import { toMove, toSweep, toTidy, type Plan } from "../plan/choose.ts";
 import { balanceOf, withdraw, type Held, type Purse } from "../store/purse.ts";
+import { files, preparedFrom } from "./prepared.ts";
 import { checkAmount, feeFor } from "./quotes.ts";
 import { FEE_CHANGED } from "./rotation.ts";
 import type { Runner } from "./resume.ts";
@@ -44,15 +45,23 @@ export class FeeGrown extends Problem {
 
 /** Begins the payment, after making change or merging notes if it must. If it throws, it has not begun. */
 export async function pay(context: Context, runner: Runner, payment: Payment): Promise<Operation> {
-  const { kind, amount, isOnline } = payment;
-  const needs = async () => needsOf(kind, amount, await runner.read(), context);
+  const { kind, amount, isOnline, pointsTo } = payment;
+  // Until it is accepted, an earlier try's change has filed no pointer.
+  const mayBePrepared = isOnline && context.mint.noteFee > 0n;
+  if (mayBePrepared && pointsTo) await runner.finishAll((it) => files(it, pointsTo));
+  const from = await context.store.look((purse) =>
+    purse.operations.some((it) => it.status === "pending" && pointsTo && files(it, pointsTo))
+      ? undefined
+      : preparedFrom(purse, context.mint.noteFee, pointsTo),
+  );
+  const needs = async () => needsOf(kind, amount, await runner.read(), context, from);
   // The wallet may only just have learned of a higher fee.
   checkAmount(kind, amount, context.mint);
   if (isOnline && context.mint.noteFee === 0n && (await needs()).best.freshFrom !== undefined)
     await sweep(context, runner);
   const { best, least } = await needs();
   const [need, fee] = [isOnline ? best : least, context.mint.noteFee];
-  if (isOnline && need === least) await checkOldNotes(context, kind, least);
+  if (isOnline && (need === least || from !== undefined)) await checkOldNotes(context, kind, need);
   runner.needs.add(need);
   try {
     return await withNotes(context, runner, payment, need, fee).finally(() =>
@@ -133,7 +142,8 @@ async function withNotes(
     if ((feeFor(amount, lacking(purse), usable(purse, need, fee), fee) ?? 0n) > feeMax - feePaid)
       throw new FeeGrown();
   };
-  let [mayWait, feePaid, overdrafts, lacksPointer] = [true, 0n, 0, !!need.needsPointer];
+  let [mayWait, feePaid, overdrafts] = [true, 0n, 0];
+  let lacksPointer = !!need.needsPointer && !need.hasPointer;
   // Other payments' change is of no use to one that has yet to file its pointer.
   const lacking = (purse: Purse) =>
     lacksPointer ? { ...need, freshFrom: nextNumber(purse) } : need;
@@ -197,7 +207,9 @@ async function withNotes(
   }
   throw new Problem(
     Code.changeUnfinished,
-    "The mint has not made change yet, so nothing was paid. Try again later.",
+    fee > 0n
+      ? "The mint has not made change yet, so the payee has got nothing. Try again later. The fee for that change is charged once, and counts towards your next try."
+      : "The mint has not made change yet, so nothing was paid. Try again later.",
   );
 }
 

@@ -52,18 +52,21 @@ export function quotePayment(
   purse: Purse,
   context: Pick<Context, "mint" | "store">,
   isOffline: boolean,
+  preparedFrom?: number,
 ): Quote {
   const { noteFee } = context.mint;
   // A payment waits for change that is under way.
-  const coming = purse.operations.flatMap((it) => (it.status === "pending" && it.wanted) || []);
-  const total = worth(purse.notes) + worth(coins(coming));
+  const coming = purse.operations.flatMap(({ status, wanted, number }) =>
+    status === "pending" && wanted ? coins(wanted).map((it) => ({ ...it, issuedTo: number })) : [],
+  );
+  const total = worth(purse.notes) + worth(coming);
   if (total < amount) throw notEnough(purse);
-  const { best, least } = needsOf(kind, amount, purse, context);
+  const { best, least } = needsOf(kind, amount, purse, context, preparedFrom);
   const makesNoChange = isOffline && ["send", "delivery", "cheque"].includes(kind);
   if (makesNoChange && !choose(usable(purse, least, noteFee), least))
     throw noExactNotes(purse, least, noteFee);
   for (const need of makesNoChange ? [least] : [best, least]) {
-    const fee = feeFor(amount, need, [...usable(purse, need, noteFee), ...coins(coming)], noteFee);
+    const fee = feeFor(amount, need, [...usable(purse, need, noteFee), ...coming], noteFee);
     if (fee !== undefined) return { amount, fee, spendable: total - amount - fee };
   }
   throw noneLeftForFee();

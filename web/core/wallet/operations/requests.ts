@@ -1,17 +1,18 @@
 // The payee's side of a payment request. See `docs/payments.md`.
 
 import { Code, Problem } from "../../errors.ts";
-import { ID_BYTES_MAX, LISTED_REQUESTS_MAX, MEMO_BYTES_MAX, TIME_S_MAX } from "../../limits.ts";
+import { ID_BYTES_MAX, MEMO_BYTES_MAX, TIME_S_MAX } from "../../limits.ts";
 import { WAITING_REQUESTS_MAX } from "../../limits.ts";
 import { checkUrl } from "../../net/routes.ts";
 import type { Hex } from "../../protocol/borsh.ts";
 import { markedSalt } from "../../protocol/fixed-tags.ts";
-import { digestOf, isDeliveryUrl, isExpired, isLine } from "../../protocol/payments.ts";
+import { isDeliveryUrl, isLine } from "../../protocol/payments.ts";
 import { RequestText, signRequest, type Terms } from "../../protocol/payments.ts";
 import type { Context } from "../context.ts";
 import type { Operation } from "../operation.ts";
-import { keepRequest, keptRequests, NAME, operationsNamed, type Kept } from "../store/past.ts";
+import { keptRequests } from "../store/past.ts";
 import { newSalt, type Purse } from "../store/purse.ts";
+import { filePart, list, openSales, paymentsOf, saleIn, type OpenRequest } from "./open-sales.ts";
 import { checkAmount } from "./quotes.ts";
 import { beginReceiving } from "./receive.ts";
 import { Repeated } from "./repeats.ts";
@@ -30,13 +31,6 @@ export interface Wish {
   /** The request whose rest it asks for, in person. The two have one `saleIn` their salts. */
   restOf?: Terms;
 }
-
-/** A locked token has only its request's salt, so that must tell which sale it is for. */
-export function saleIn(salt: Hex): Hex {
-  return salt.slice(0, 12);
-}
-
-export type OpenRequest = Omit<Kept, "owner">;
 
 /**
  * The requests that a wallet waits for, by their salts. It is never stored with the purse, so no copy of that can
@@ -81,8 +75,7 @@ export class Till {
       // Another tab may have noticed a restore since the last read.
       awaited.overtaken = purse.notices.timesOvertaken;
       purse.slots = slotsOf(purse, this.#slots);
-      keepRequest(purse, { request, terms, timeMs: Date.now(), owner: ownerOf(purse) });
-      purse.requests = [...(purse.requests ?? []), salt].slice(-LISTED_REQUESTS_MAX);
+      list(purse, { request, terms, timeMs: Date.now(), owner: ownerOf(purse) });
     });
     this.#keeping = Promise.allSettled([this.#keeping, keeping]).then(() => {});
     return request;
@@ -111,6 +104,7 @@ export class Till {
       const isExpected = (isAwaited || kept?.owner === ownerOf(purse)) && isNew;
       const incoming = { ...opened, asked, shown, isFinal, isExpected };
       const receiving = beginReceiving(purse, incoming, this.context.mint);
+      filePart(purse, receiving);
       if (opened.salt)
         purse.slots = passSlot(this.context.secrets, slotsOf(purse, this.#slots), opened.salt);
       return receiving;
@@ -127,12 +121,7 @@ export class Till {
 
   async openRequests(): Promise<OpenRequest[]> {
     await this.#keeping;
-    return this.context.store.look((purse) => {
-      const kept = keptRequests(purse, purse.requests ?? []).map((it) => it!);
-      const payments = paymentsOf(purse, kept);
-      const open = kept.filter(({ terms }, i) => !payments[i] && !isExpired(terms));
-      return open.map(({ request, terms, timeMs }) => ({ request, terms, timeMs }));
-    });
+    return this.context.store.look((purse) => openSales(purse, this.context.mint.noteFee));
   }
 
   async paymentOf(request: string): Promise<Operation | undefined> {
@@ -144,7 +133,7 @@ export class Till {
     const { salt } = ownTerms(this.context, request).payee;
     await this.#keeping;
     await this.runner.update(
-      (it) => (it.requests = it.requests?.filter((other) => other !== salt)),
+      (it) => (it.requests = it.requests?.filter((other) => saleIn(other) !== saleIn(salt))),
     );
   }
 
@@ -176,13 +165,6 @@ export function ownTerms({ secrets }: Context, request: string): Terms {
 
 function ownerOf({ salt, notices }: Purse): string {
   return `${salt} ${notices.timesOvertaken ?? 0}`;
-}
-
-function paymentsOf(purse: Purse, requests: { terms: Terms }[]): (Operation | undefined)[] {
-  return operationsNamed(
-    purse,
-    requests.map(({ terms }) => NAME.answered(digestOf(terms))),
-  );
 }
 
 function checked({ amount, id = "", memo = "", expires, deliverTo }: Wish): Omit<Terms, "payee"> {

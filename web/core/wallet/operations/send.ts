@@ -36,10 +36,12 @@ export async function beginSend(
   const [{ amount, isOnline, request }, { mint, store, secrets }] = [order, context];
   const [kind, first] = ["send", nextNumber(await store.read())] as const;
   const payee = request?.terms.payee;
-  const write: Payment["begin"] = (purse, notes, { needsPointer }) => {
+  const write: Payment["begin"] = (purse, notes, { needsPointer, freshFrom = first }) => {
     if (request) refuseUnlessDue(purse, request);
     if (needsPointer) return beginCheque(context, purse, request!, notes);
-    const isChecked = (isOnline && store.isNeverCopied) || notes.every((it) => isFresh(it, first));
+    const isChecked =
+      (isOnline && store.isNeverCopied) ||
+      notes.every((it) => isFresh(it, Math.min(first, freshFrom)));
     const flags = { isUnchecked: !isChecked, isUndelivered: !!request?.terms.deliverTo };
     const state = handOver(mint, notes);
     if (payee && !request.terms.deliverTo)
@@ -51,7 +53,10 @@ export async function beginSend(
   return pay(context, runner, { ...order, kind: purpose, pointsTo, begin: write });
 }
 
-function pointerTo({ secrets }: Context, request: PaymentRequest | undefined): Pointer | undefined {
+export function pointerTo(
+  { secrets }: Context,
+  request: PaymentRequest | undefined,
+): Pointer | undefined {
   return request && { ...request.terms.payee, nonce: secrets.paymentNonce(request.terms) };
 }
 

@@ -37,6 +37,8 @@ export interface Kept {
   timeMs: number;
   /** The purse's `salt` and `timesOvertaken` then. After a restore, another device may have taken its payment. */
   owner: string;
+  /** The numbers of the operations that have taken a token for it. */
+  parts?: number[];
 }
 
 /** What a purse has outside its head. It can be used only in the transaction that has read the purse. */
