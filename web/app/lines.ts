@@ -31,9 +31,22 @@ export function useLine({ wallet, operations }: Props, number: number): Found | 
 
 const BEGUN = "harbormint-begun";
 
+/** What the member has begun on a form, until they go on from its outcome. */
+let begun: { form: string; since: number } | undefined;
+
 // A reload can overtake the step from a form to its outcome, and then drops the history entry's state.
-// So the tab remembers what was begun, until the member goes on from the outcome.
-addEventListener("hashchange", () => location.hash.startsWith("#history/") || setBegun(undefined));
+// So the tab's storage has it from the press to that step, and again while the page is reloaded.
+try {
+  begun = JSON.parse(sessionStorage.getItem(BEGUN) ?? "null") ?? undefined;
+  addEventListener("pagehide", () => setBegun(begun));
+  addEventListener("hashchange", () => {
+    sessionStorage.removeItem(BEGUN);
+    if (!location.hash.startsWith("#history/")) begun = undefined;
+  });
+} catch (error) {
+  // The browser allows the site no storage, and the screens will say so.
+  console.warn(error);
+}
 
 /**
  * For a screen that begins an operation of these kinds, and then shows it. After a reload in between it is
@@ -41,10 +54,10 @@ addEventListener("hashchange", () => location.hash.startsWith("#history/") || se
  */
 export function useFollowing(operations: Operation[], kinds: Operation["kind"][]) {
   useLayoutEffect(() => {
-    const { form, since } = JSON.parse(sessionStorage.getItem(BEGUN) ?? "{}");
-    if (form !== location.hash) return;
-    const begun = operations.find(({ kind, number }) => number >= since && kinds.includes(kind));
-    if (begun) go(`history/${begun.number}`, "replace");
+    if (begun?.form !== location.hash) return;
+    const { since } = begun;
+    const line = operations.find(({ kind, number }) => number >= since && kinds.includes(kind));
+    if (line) go(`history/${line.number}`, "replace");
   }, []);
   return async (task: Task, begin: () => Promise<Operation>): Promise<void> => {
     setBegun({ form: location.hash, since: nextNumber(operations) });
@@ -56,7 +69,8 @@ export function useFollowing(operations: Operation[], kinds: Operation["kind"][]
   };
 }
 
-function setBegun(begun: { form: string; since: number } | undefined): void {
+function setBegun(now: typeof begun): void {
+  begun = now;
   if (begun) sessionStorage.setItem(BEGUN, JSON.stringify(begun));
   else sessionStorage.removeItem(BEGUN);
 }

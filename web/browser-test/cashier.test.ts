@@ -60,9 +60,10 @@ describe("a till on a phone", () => {
       await till.press("New sale");
     }
     await till.press("Takings");
-    await till.sees("Beans");
+    const beans = till.page.locator("#sold").getByText("Beans");
+    await beans.waitFor();
     await till.page.getByLabel("Search").fill("apple");
-    await till.page.getByText("Beans").waitFor({ state: "detached" });
+    await beans.waitFor({ state: "detached" });
     assert.equal(await till.fact("Takings"), "600");
     const saving = till.page.waitForEvent("download");
     await till.press("Save as a file");
@@ -125,7 +126,7 @@ describe("a dashboard on a phone", () => {
     const fees = /The fee for each note is now 1. It is 3 from \d{4}-/;
     await board.sees(fees);
     const list = await mint.run("amend", "--keys", "mint/keys/guardian-0", "list");
-    assert.match(list, fees);
+    assert.match(list, /is now 1. It is 3 from 1day after/);
     assert.doesNotMatch(list, /Amendment 1 is in force/);
 
     await mint.amend("--wind-down", "We close.");

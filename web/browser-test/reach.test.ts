@@ -64,7 +64,7 @@ describe("at a counter and a bank", () => {
     await cy("faucet", "60");
     await cy("cash-out", "40", "--cash", "--from-account");
     for (const _ of [1, 2]) await cy("cash-out", "--cash", "--bring-back");
-    assert.match(await cy("account"), /60\.00 EUR/);
+    assert.match(await cy("--json", "account"), /\b6000\b/);
   });
 
   test("a bank is offered only if there is one, and money that comes back is news", async () => {
@@ -82,10 +82,10 @@ describe("at a counter and a bank", () => {
     await ada.press("Redeem it");
     await ada.sees("Ordered");
     await ada.go();
-    await ada.sees(/^30.00 EUR waits for the keeper's transfer/);
+    await ada.sees(/^30.00\sEUR waits for the keeper's transfer/);
     await keeper("cancel", /<EndToEndId>(\w+)/.exec(await keeper("export", "monday"))![1]!);
     await ada.page.reload();
-    await ada.sees(/^30.00 EUR has come to your account/);
+    await ada.sees(/^30.00\sEUR has come to your account/);
   });
 });
 
@@ -125,8 +125,15 @@ describe("once a wound-down mint is off", () => {
     await until(async () => (invite = /hminvite\w+/.exec(await keeper("go-alone"))?.[0] ?? ""));
     assert.equal(await atTheReserve(words.moved), "10,000");
 
-    await mint.walletReading(words.moved, "heir", "restore", invite).catch(() => {});
-    assert.match(await mint.wallet("heir", "account"), /10,?000/);
+    // The search for notes gets no answer, and the wallet is made all the same.
+    const restore = ["wallet", "--folder", "heir", "--timeout", "3", "restore", invite];
+    await until(async () => {
+      const child = spawn(PROGRAM, restore, { cwd: mint.folder });
+      child.stdin.end(words.moved);
+      await once(child, "exit");
+      return mint.wallet("heir", "words").catch(() => {});
+    });
+    assert.match(await mint.wallet("heir", "--json", "account"), /\b10000\b/);
   });
 
   test(
@@ -151,7 +158,7 @@ test("the command line pays no account that only a successor at another reserve 
   for (const command of ["redeem", "transfer"])
     await assert.rejects(cy(command, "100", "--to", there!), /has another reserve/);
   await cy("redeem", "500");
-  assert.deepEqual([...new Set((await cy("account")).match(/hmaddr1\w+/g))], [own]);
+  assert.deepEqual([...new Set((await cy("--json", "account")).match(/hmaddr1\w+/g))], [own]);
 });
 
 describe("the command line at a mint with a fee", () => {

@@ -123,12 +123,14 @@ test("a till's code is paid in a browser, and the shop's program hears of it", a
   await till.sees("19.00 EUR");
   await photograph(till.page, "till-takings");
   await till.page.getByLabel("Search").fill("CAFÉ");
-  await till.sees("15.50 EUR");
+  await till.sees(/^4 sales. The search finds 2, for 15.50\sEUR/);
+  await till.sees("19.00 EUR");
   const [file] = await Promise.all([
     till.page.waitForEvent("download"),
     till.press("Save as a file"),
   ]);
-  assert.equal((await text(await file.createReadStream())).split(MEMO).length, 3);
+  const saved = await text(await file.createReadStream());
+  assert.deepEqual([saved.split(MEMO).length, saved.split("Stall 4").length], [3, 3]);
   assert.deepEqual(Phone.errors, []);
 });
 

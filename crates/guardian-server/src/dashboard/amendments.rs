@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use harbormint_ledger::{Amendments, Rotation, Stage};
-use harbormint_protocol::{Amount, Federation, Unit};
+use harbormint_protocol::{Amount, Change, Federation, Unit};
 
 /// One sentence for each.
 pub(super) fn pending(federation: &Federation, amendments: &Amendments) -> Vec<String> {
@@ -25,19 +25,20 @@ pub(super) fn pending(federation: &Federation, amendments: &Amendments) -> Vec<S
 /// Which fee is charged now, and from when the next one is, unless the mint has never had one.
 pub fn fees_in_words(federation: &Federation, amendments: &Amendments) -> Option<String> {
     let now = federation.active_keyset().note_fee().0;
-    let next = amendments.rotations.current.as_ref().and_then(|it| {
-        let notice = Duration::from_secs(it.terms.notice_s.into());
-        let from = match it.stage {
-            Stage::Dealing => {
-                format!("{} after the new keys are made", humantime::format_duration(notice))
-            }
-            Stage::Announced(_) => {
-                let end = UNIX_EPOCH + Duration::from_secs(it.since_s) + notice;
+    let changes = amendments.chain.0.iter().rev().map(|link| &link.amendment);
+    let is_activation = |it: &Change| matches!(it, Change::ActivateKeyset(_));
+    let mut since_activation = changes.take_while(|it| !it.changes.iter().any(is_activation));
+    let next = since_activation.find_map(|it| it.rotation()).map(|terms| {
+        let notice = Duration::from_secs(terms.notice_s.into());
+        // Only a guardian's own ledger has the time of the announcement.
+        let from = match &amendments.rotations.current {
+            Some(Rotation { stage: Stage::Announced(_), since_s, .. }) => {
+                let end = UNIX_EPOCH + Duration::from_secs(*since_s) + notice;
                 humantime::format_rfc3339_seconds(end).to_string()
             }
-            Stage::Active(_) => return None,
+            _ => format!("{} after the new keys are made", humantime::format_duration(notice)),
         };
-        Some(format!(" It is {} from {from}.", it.terms.note_fee.0))
+        format!(" It is {} from {from}.", terms.note_fee.0)
     });
     let is_news = now > Amount::ZERO || next.is_some() || amendments.chain.announced().count() > 0;
     is_news.then(|| format!("The fee for each note is now {now}.{}", next.unwrap_or_default()))
