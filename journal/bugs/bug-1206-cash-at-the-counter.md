@@ -20,4 +20,4 @@ In `web/browser-test`: `reach.test.ts`, "at a counter and a bank".
 
 ## What it costs
 
-The reserve has one more route. It sees more often when such a member's wallet is open, and **Redeem** enrols the member to learn whether there is a bank.
+The reserve has one more route. It sees more often when such a member's wallet is open. To learn whether there is a bank, all wallets enrol one shared account, which nobody is shown.

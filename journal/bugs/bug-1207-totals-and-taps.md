@@ -16,7 +16,7 @@ The wallet loads whole days, and sums them apart from what it lists. The till as
 
 ## The tests
 
-In `web/browser-test`: `screens.test.ts`, "a small screen", and `cashier.test.ts`. The total of a day with over 100 payments, and the reason for a refused token, have no test.
+In `web/browser-test`: `screens.test.ts`, "a small screen", and `cashier.test.ts`. `web/test/books.test.ts` loads a day of 250 operations. The reason for a refused token has no test.
 
 ## What it costs
 

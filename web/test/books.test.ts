@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { csvOf, matches, takingsOf } from "../app/books.ts";
+import { csvOf, matches, takingsOf, wholeDays } from "../app/books.ts";
+import type { Wallet } from "../core/index.ts";
 import { Simulation } from "./simulation.ts";
 
 test("a stall's books have its takings, find its memos, and keep a formula as text", async (t) => {
@@ -27,4 +28,14 @@ test("a stall's books have its takings, find its memos, and keep a formula as te
   assert.match(file, /,"Received",done,12\.50,0\.00,12\.50,"Café, large",""\r\n/);
   assert.match(file, /,0\.40,"'=1\+""1""",""\r\n/);
   assert.match(file, /,"Sent",returned,0\.07,0\.00,-0\.07,/);
+});
+
+test("a day is loaded whole, however many operations it has", async () => {
+  const noon = new Date(2027, 0, 8, 12).getTime();
+  const timeOf = (number: number) => (number < 150 ? noon - 24 * 3600_000 : noon);
+  const all = Array.from({ length: 400 }, (_, number) => ({ number, timeMs: timeOf(number) }));
+  const history = async ({ before = all.length, count = 100 }) =>
+    all.slice(Math.max(before - count, 0), before);
+  const loaded = await wholeDays({ history } as unknown as Wallet, 100);
+  assert.deepEqual(loaded, all.slice(100));
 });

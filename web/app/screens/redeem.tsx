@@ -124,7 +124,7 @@ function useWayOut(wallet: Wallet, others: Way[]) {
   const [way, setWay] = useState<Way>(known.hasBank ? "bank" : others.at(-1)!);
   const [bank, setBank] = useState<BankAccount>(known.payee ?? { iban: "", name: "" });
   const hasBank = useLoaded(
-    async () => wallet.mint.unit && (known.hasBank || !!(await wallet.enrol()).bank),
+    async () => wallet.mint.unit && (known.hasBank || wallet.reserveHasBank()),
     [],
   );
   const ways: Way[] = (hasBank ?? known.hasBank) ? ["bank", ...others] : others;

@@ -18,6 +18,7 @@ import type { Holding } from "./operations/accounts.ts";
 import {
   checkCashOuts,
   enrol,
+  hasBank,
   waitingCashOuts,
   type CashOut,
   type Enrolment,
@@ -247,6 +248,11 @@ export class Wallet {
   /** What waits at the counter or for the keeper's bank transfer. `isThorough` also finds another device's cash, after `enrol`. */
   cashOuts({ isThorough = false } = {}): Promise<CashOut[]> {
     return waitingCashOuts(this.#context, isThorough);
+  }
+
+  /** Whether the reserve can pay to a bank. It is not told who asks. */
+  reserveHasBank(): Promise<boolean> {
+    return hasBank(this.#context);
   }
 
   /** Moves all that waits at the counter to the standing account. It is safe to repeat. */

@@ -89,6 +89,11 @@ export async function waitingCashOuts(
   return all.filter(({ amount }) => amount > 0n);
 }
 
+/** Only an enrolment tells. All wallets ask for the same account, so that this does not show whose redemption follows. */
+export async function hasBank({ reserve }: Context): Promise<boolean> {
+  return !!(await reserve.enrol("00".repeat(32), null)).bank;
+}
+
 function cashOutAt({ cashOuts }: Purse, account: Hex | null) {
   return cashOuts?.find((it) => it.account === account);
 }
