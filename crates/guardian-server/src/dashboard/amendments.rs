@@ -1,7 +1,9 @@
 //! The amendments that wait for operators or for guardians, in plain words.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use harbormint_ledger::{Amendments, Rotation, Stage};
-use harbormint_protocol::{Federation, Unit};
+use harbormint_protocol::{Amount, Change, Federation, Unit};
 
 /// One sentence for each.
 pub(super) fn pending(federation: &Federation, amendments: &Amendments) -> Vec<String> {
@@ -10,14 +12,36 @@ pub(super) fn pending(federation: &Federation, amendments: &Amendments) -> Vec<S
         let changes = amendment.in_words(federation);
         let (count, quorum, id) = (in_favour.len(), federation.t(), amendment.id());
         format!(
-            "{}. This has {count} of {quorum} approvals: harbormint amend approve {id}",
+            "{}. This has {count} of {quorum} approvals: harbormint amend --keys YOUR-KEY-FILE approve {id}",
             changes.join(". ")
         )
     });
     let rotating = amendments.rotations.current.iter().map(|it| rotation(federation, it));
-    let all = waiting.chain(rotating).collect();
+    let all = waiting.chain(rotating).chain(fees_in_words(federation, amendments)).collect();
     Unit::show_on_this_thread(None);
     all
+}
+
+/// Which fee is charged now, and from when the next one is, unless the mint has never had one.
+pub fn fees_in_words(federation: &Federation, amendments: &Amendments) -> Option<String> {
+    let now = federation.active_keyset().note_fee().0;
+    let changes = amendments.chain.0.iter().rev().map(|link| &link.amendment);
+    let is_activation = |it: &Change| matches!(it, Change::ActivateKeyset(_));
+    let mut since_activation = changes.take_while(|it| !it.changes.iter().any(is_activation));
+    let next = since_activation.find_map(|it| it.rotation()).map(|terms| {
+        let notice = Duration::from_secs(terms.notice_s.into());
+        // Only a guardian's own ledger has the time of the announcement.
+        let from = match &amendments.rotations.current {
+            Some(Rotation { stage: Stage::Announced(_), since_s, .. }) => {
+                let end = UNIX_EPOCH + Duration::from_secs(*since_s) + notice;
+                humantime::format_rfc3339_seconds(end).to_string()
+            }
+            _ => format!("{} after the new keys are made", humantime::format_duration(notice)),
+        };
+        format!(" It is {} from {from}.", terms.note_fee.0)
+    });
+    let is_news = now > Amount::ZERO || next.is_some() || amendments.chain.announced().count() > 0;
+    is_news.then(|| format!("The fee for each note is now {now}.{}", next.unwrap_or_default()))
 }
 
 fn rotation(federation: &Federation, Rotation { stage, sharing, .. }: &Rotation) -> String {

@@ -13,6 +13,7 @@ mod lost_key;
 pub(crate) mod members;
 mod outgoing;
 mod payouts;
+mod recall;
 mod reversals;
 mod server;
 mod sightings;
