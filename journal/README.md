@@ -64,6 +64,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 **Members**
 
 - [reserve-waits](reserve-waits.md): why the reserve answers only once its guardians have confirmed it.
+- [one-meaning-of-confirmed](one-meaning-of-confirmed.md): why every change of the reserve has a line that guardians pin.
 - [mirror](mirror.md): why no confirmed entry is lost with the reserve's disk.
 - [replacing-the-reserve](replacing-the-reserve.md): a new reserve when its key is lost, while the mint is closed.
 - [through-a-bank](through-a-bank.md): how each credit and payout happens once, and what is not built.

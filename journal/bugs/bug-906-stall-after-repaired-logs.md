@@ -38,4 +38,4 @@ Only the engine's own finalizations, which come in order, drop the earlier ones.
 
 ### Its test
 
-`an_older_certificate_does_not_make_waiting_guardians_with_rotten_logs_forget_the_newest`. Without the fix all four stop at the older block.
+`an_older_certificate_does_not_make_waiting_guardians_with_rotten_logs_forget_the_newest`. Without the fix all four stop at the older block. With both fixes the script passed six runs of 55 to 64 rounds.
