@@ -35,9 +35,24 @@ fn is_spent(world: &World, token: &Token) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn the_words_find_a_token_at_whatever_moment_the_shop_and_its_payer_are_lost() {
+    lose_the_shop_at_each_moment(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_they_do_once_the_short_page_is_full() {
+    lose_the_shop_at_each_moment(16).await;
+}
+
+async fn lose_the_shop_at_each_moment(tags_used: usize) {
     for moment in 0.. {
         let world = World::new(1);
         let shop = Member::funded(&world, 100).await;
+        let spent = token(&world, &[0]);
+        world.state().spent.extend(spent.notes.iter().map(|it| it.note.serial.ledger_key()));
+        let refused = shop.read_tender(&ask(&shop, 1), &spent.to_string()).unwrap();
+        for _ in 0..tags_used {
+            assert!(shop.cash(&world.honest(), &refused).await.unwrap().is_err());
+        }
         let (request, token) = (ask(&shop, 11), token(&world, &[0, 1, 3]));
         let died = dies(&world, moment, take(&world, &shop, (&request, &token))).await;
         let heir = restored(&world, shop.seed(), None).await;

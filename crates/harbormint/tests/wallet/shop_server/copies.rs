@@ -175,5 +175,8 @@ fn a_rush_is_paid_whole() {
     let sales = Vec::from_iter((0..200).map(|at| sale(&shop.api, at, &token())));
     assert_eq!(deliver_at_once(sales.iter().map(|(a, b)| (&shop.api, a, b))), ["paid"; 200]);
     // Its upkeep may be merging some of the notes.
+    let held = shop.api.get("/v1/balance").unwrap();
+    let sum = |field: &str| held[field].as_u64().unwrap();
+    assert_eq!((sum("spendable") + sum("pending"), sum("unconfirmed")), (800, 0), "{held}");
     poll(|| Ok(shop.api.get("/v1/balance")?["spendable"] == 800)).unwrap();
 }

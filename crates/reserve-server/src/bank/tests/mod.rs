@@ -42,7 +42,6 @@ fn after_files(ibans: [&str; 2]) -> Book {
         let entry = Entry {
             reference: file.to_string(),
             file: [file; 32],
-            is_notification: true,
             date: "2027-01-08".into(),
             is_credit: true,
             amount,
@@ -69,7 +68,7 @@ fn a_dismissed_repeat_is_no_money_that_the_bank_has_booked_since() {
     let mut book = after_files([PAYER, PAYER]);
     let repeat = book.undecided().unwrap().pop().unwrap();
     book.settle(&repeat.id, Decision::Dismiss).unwrap();
-    for (day, closing) in [("2027-01-07", "0"), ("2027-01-09", "0.11")] {
+    for (day, closing) in [("2027-01-07", "0"), ("2027-01-08", "0.11"), ("2027-01-09", "0.11")] {
         import(&mut book, &history::statement(&history::balance("CLBD", closing, day)));
         let books = book.books(&ours()).unwrap();
         assert_eq!((books.supply, books.at_bank), (Amount(11), Some(11)), "{day}");

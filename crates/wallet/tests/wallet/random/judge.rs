@@ -1,6 +1,9 @@
 //! What the ledger says of each status and balance that a wallet shows.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use harbormint_protocol::{
     Account, Amount, Conflict, LockedToken, Note, Request, RequestId, decode,
@@ -198,7 +201,13 @@ impl Day {
             // A restore lists a claimed lock without its token.
             (Kind::Lock(payee), Status::Done) if op.receipts.is_empty() => {
                 let is_it = |it: &LockedToken| it.payee == payee && it.amount() == Ok(op.amount);
-                assert!(self.claimed_locks.iter().any(is_it));
+                let claimed = self.claimed_locks.iter().filter(|it| is_it(it));
+                let claimed = BTreeSet::from_iter(claimed.map(|it| it.to_string()));
+                let history = on.member.history(u32::MAX).unwrap();
+                let is_alike = |it: &&Operation| {
+                    (it.kind, it.status, it.amount) == (op.kind, op.status, op.amount)
+                };
+                assert!(history.iter().filter(is_alike).count() <= claimed.len());
             }
             (Kind::Lock(_), Status::Done) => {
                 let token = on.member.locked_token(op.number).unwrap();
