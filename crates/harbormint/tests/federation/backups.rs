@@ -686,7 +686,9 @@ pub fn change_reserve(local: &mut Local, statement: &str) {
         local.kill(Node::Reserve).unwrap();
     }
     let database = local.layout().data(Node::Reserve).join("reserve.sqlite");
-    rusqlite::Connection::open(database).unwrap().execute(statement, ()).unwrap();
+    // This stands for an earlier state, and not for damage, so the reserve sums its tables anew.
+    let change = format!("{statement}; DELETE FROM row_sums");
+    rusqlite::Connection::open(database).unwrap().execute_batch(&change).unwrap();
     if was_running {
         local.start(Node::Reserve).unwrap();
         local.wait_until_ready(Node::Reserve).unwrap();
