@@ -3,7 +3,7 @@
 use harbormint_testkit::local::Node;
 
 use crate::{
-    bank::{Office, THEIRS, euros},
+    bank::{Office, THEIRS, adopt_the_journal, euros},
     harness::with_charter,
     pin::{back_up, restore},
     shell::wait_until,
@@ -11,7 +11,7 @@ use crate::{
 
 #[test]
 fn a_wallet_that_finishes_a_cash_out_enrols_its_payee_again() {
-    with_charter(4, euros, async |local, _| {
+    with_charter(4, euros, async |local, member| {
         let office @ Office { shell, .. } = &Office::open(local);
         office.keeper(&format!("credit {} 50.00", office.address));
         shell.wallet("ada", "deposit 50").unwrap();
@@ -27,6 +27,7 @@ fn a_wallet_that_finishes_a_cash_out_enrols_its_payee_again() {
         local.guardians().for_each(|guardian| local.resume(guardian).unwrap());
 
         restore(local, "old");
+        adopt_the_journal(local, &member).await;
         wait_until(|| shell.wallet("ada", "check").is_ok());
         office.keeper("resume-exports --none");
         assert!(office.keeper("export monday").contains("<CtrlSum>30.00<"));
