@@ -12,6 +12,10 @@ use rand_core::CryptoRng;
 use super::{Keyring, inspection::Inspection};
 use crate::limits::REPAIR_TIMEOUT_S;
 
+/// The vote with which a guardian notes in the ledger when it first saw a stage that has a wait.
+/// Once the keyset is announced the ledger does not act on it, in any release.
+const SIGHTING: Proposal = Proposal::DealAgain;
+
 /// All that it remembers can be worked out again, so a restart loses nothing.
 pub(super) struct Rotator {
     keyring: Arc<Keyring>,
@@ -79,7 +83,10 @@ impl Rotator {
             if let Some(rotation) = current {
                 acts.extend(attempt.deal(keyring, rotation, rng));
                 match attempt.proposal(keyring, rotation, now_s) {
-                    Some((_, from_s)) if now_s < from_s => due.again_at(from_s),
+                    Some((proposal, from_s)) if now_s < from_s => {
+                        due.again_at(from_s);
+                        acts.extend(attempt.sighting(rotation, me, &proposal));
+                    }
                     Some((proposal, _)) => acts.extend(attempt.vote(rotation, me, proposal, now_s)),
                     None => {}
                 }
@@ -131,13 +138,17 @@ impl Attempt {
         let (federation, terms) = (&keyring.federation, rotation.terms);
         // A clock that is behind the others' must not make the wait any longer.
         self.seen.take_if(|(stage, at_s)| *stage != rotation.stage || *at_s > now_s);
-        let since_s = self.seen.get_or_insert((rotation.stage, now_s)).1.min(rotation.since_s);
-        let after = |seconds: u32| since_s.saturating_add(seconds.into());
+        let seen_s = self.seen.get_or_insert((rotation.stage, now_s)).1;
+        let after = |next: Proposal, wait_s: u32| {
+            let seen_by_honest = seen_by_honest(rotation, federation.f(), (&next, wait_s));
+            let since_s = seen_by_honest.map_or(seen_s, |it| it.min(seen_s));
+            Some((next, since_s.saturating_add(wait_s.into())))
+        };
         match (rotation.stage, self.inspection.cheats.first()) {
-            (Stage::Active(_), _) => Some((Proposal::Retire, after(terms.overlap_s))),
+            (Stage::Active(_), _) => after(Proposal::Retire, terms.overlap_s),
             // A repair could need the cheats' help, so keys that are not yet in use are made again.
             (_, Some(cheat)) => Some((Proposal::Bar(*cheat), 0)),
-            (Stage::Announced(_), None) => Some((Proposal::Activate, after(terms.notice_s))),
+            (Stage::Announced(_), None) => after(Proposal::Activate, terms.notice_s),
             (Stage::Dealing, None) => {
                 let sound = self.inspection.sound(federation.t())?;
                 let sum = self.sum.get_or_insert_with(|| {
@@ -152,6 +163,15 @@ impl Attempt {
                 Some((sum.clone().map_or(Proposal::DealAgain, Proposal::Announce), 0))
             }
         }
+    }
+
+    /// Notes when the wait for `next` began, so that a restart does not begin it again.
+    fn sighting(&self, rotation: &Rotation, me: GuardianId, next: &Proposal) -> Option<Act> {
+        let is_noted = |(cast, at_s): &(Proposal, u64)| {
+            cast == next || *cast == SIGHTING && *at_s >= rotation.since_s
+        };
+        let (_, seen_s) = self.seen.filter(|_| !rotation.votes.get(&me).is_some_and(is_noted))?;
+        Some(Act::Vote(SIGHTING, seen_s.max(rotation.since_s)))
     }
 
     fn vote(
@@ -190,6 +210,20 @@ impl Attempt {
         helpers.sort_unstable();
         Some(Act::AskForRepair(helpers))
     }
+}
+
+/// When an honest guardian had seen the present stage, by the votes since it began.
+///
+/// The stage's `since_s` will not do. It is from the votes that began it, which an outage may have held up.
+fn seen_by_honest(rotation: &Rotation, f: usize, (next, wait_s): (&Proposal, u32)) -> Option<u64> {
+    let seen = rotation.votes.values().filter_map(|(cast, at_s)| match cast {
+        // An earlier one is of the stage before.
+        _ if *cast == SIGHTING => Some(*at_s).filter(|it| *it >= rotation.since_s),
+        _ => (cast == next).then(|| at_s.saturating_sub(wait_s.into())),
+    });
+    let mut seen = Vec::from_iter(seen);
+    seen.sort_unstable();
+    seen.get(f).copied()
 }
 
 /// This guardian's pieces of the repairs that wait for them.

@@ -13,6 +13,7 @@ use rand_core::SeedableRng;
 
 use super::*;
 
+mod delays;
 mod resizing;
 
 static DEALT: LazyLock<Dealt> =
