@@ -64,6 +64,6 @@ Both ran on one machine with a load average of 300 to 670, with empty ledgers an
 - **One operator can hold an upgrade back,** by staying up and staging nothing. The others must then replace it.
 - A cheat that also controls the network could let one honest guardian switch and give up before the rest do. If the cheat then claims the new version only towards those, the mint is closed until that one's operator touches its file.
 - **It is not measured under load.** A restart replays up to three epochs, so a busy mint may pause for longer than 5 s.
-- A new program that hangs before it judges its own trial is ended by nobody. One that is stopped by chance during its trial counts as failed, until its operator touches the file.
+- A new program that hung, or was killed during its trial, stayed so. Bugs [1231](bugs/bug-1231-staged-program-hangs.md) and [1230](bugs/bug-1230-killed-on-trial-never-follows.md) mend that.
 - A release that changes a rule of the ledger must still begin that by an entry of its own, since it replays blocks from before the switch.
 - Workers, gateways and the reserve are not switched. The simulator draws no switches among its faults.

@@ -1,5 +1,6 @@
 //! A guardian as a process: files, real sockets, threads and the status pages.
 
+mod absence;
 mod amendments;
 mod auditors;
 mod config;
@@ -48,7 +49,8 @@ pub use stopping::hand_over;
 
 use crate::limits::FOLDER_LOCK_TIMEOUT;
 use harbormint_guardian::{
-    Certified, Controls, Error, Folder, Setup, connect, initialize_folder, limits::FOLLOW_INTERVAL,
+    Certified, Controls, Error, Folder, Setup, connect, initialize_folder,
+    limits::{FOLLOW_INTERVAL, SAMPLE_INTERVAL},
     run_on,
 };
 
@@ -91,8 +93,14 @@ impl Config {
         let (setup, listen_http) = self.load()?;
         let settings = self.dashboard(listen_http.port())?;
         let data = self.data.clone();
-        let headroom = Headroom::follow(move || Headroom::measure(Some(&data)));
-        let margin_mb = self.disk_margin_mb;
+        let headroom = Headroom::follow(move || space::measure(&data));
+        let (margin_mb, newest) = (self.disk_margin_mb, headroom.clone());
+        // A write can fail before the next look at the disk.
+        let is_full_now = || {
+            let measured = space::measure(&self.data);
+            *newest.lock() = measured;
+            Space::of(measured, margin_mb) == Space::Spent
+        };
         let space = move || Space::of(*headroom.lock(), margin_mb);
         loop {
             let mut setup = Setup { controls: Controls::new(&setup.federation), ..setup.clone() };
@@ -108,6 +116,13 @@ impl Config {
                 &run,
             ) {
                 Err(Error::Handover | Error::NoSpace) => {}
+                Err(error) if space::could_lack_room(&error) && is_full_now() => {
+                    tracing::error!("{error}: waiting until the disk has room");
+                }
+                Err(error) if space::says_no_room(&error) => {
+                    tracing::error!("{error}: starting again, since the disk has room now");
+                    thread::sleep(SAMPLE_INTERVAL);
+                }
                 Err(Error::Switch) => staged.start(),
                 failure => return failure,
             }
@@ -145,7 +160,7 @@ impl Config {
                 settings.version,
                 setup.federation.clone(),
                 setup.controls.monitor().clone(),
-                dashboard.merge(mirror.page(setup.federation.clone())).merge(auditors::pages(&setup)).merge(amendments::pages(setup.federation.clone(), &setup.controls)),
+                dashboard.merge(staged.clone().page()).merge(mirror.page(setup.federation.clone())).merge(auditors::pages(&setup)).merge(amendments::pages(setup.federation.clone(), &setup.controls)),
             );
             let controls = setup.controls.clone();
             front.child("watchdog").spawn(|clock| controls.watchdog(clock));

@@ -50,6 +50,8 @@ pub const BALANCE_AGE_MAX: Duration = Duration::from_secs(8);
 pub const DISK_FREE_BYTES_MIN: u64 = 8_000_000_000;
 /// With less, requests are turned away. It is room for the lanes under way, and for a checkpoint's tail.
 pub const DISK_MARGIN_BYTES: u64 = 1_000_000_000;
+/// Each free inode counts for at most this much, so that margin also keeps 1,000 of them.
+pub const ROOM_PER_INODE_BYTES: u64 = 1_000_000;
 /// `status` warns with more of the machine's or the container's memory in use.
 pub const MEMORY_USED_PERCENT_MAX: u64 = 85;
 /// Guesses at the password are not slowed, so it has to be long.
@@ -71,5 +73,5 @@ pub const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a staged program may take to read the options and the keys.
 pub const STAGED_CHECK_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long after a switch too few guardians may run the new program, before it gives up.
-/// A switch waits as long for a guardian that is silent, which may only be restarting.
+/// One that hangs for as long is ended. A switch waits as long for a guardian that is silent, which may only be restarting.
 pub const TRIAL_TIMEOUT: Duration = Duration::from_secs(20);

@@ -5,13 +5,13 @@
 //! collects go on. But a guardian must also store what its peers admit. If that takes most of the
 //! margin, it leaves the federation's work until there is room.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, path::Path};
 
 use commonware_macros::select;
 use commonware_runtime::Clock;
 
 use super::dashboard::Headroom;
-use crate::limits::DISK_MARGIN_BYTES;
+use crate::limits::{DISK_MARGIN_BYTES, ROOM_PER_INODE_BYTES};
 use harbormint_guardian::{Controls, Error, limits::SAMPLE_INTERVAL};
 
 /// How the free space stands to the margin.
@@ -44,6 +44,38 @@ impl Space {
         ];
         levels.into_iter().find(|(below, _)| free < *below).map_or(Self::Ample, |(_, level)| level)
     }
+}
+
+/// The room on the disk that holds `data`. Free bytes are of no use without free inodes.
+pub(super) fn measure(data: &Path) -> Headroom {
+    let mut headroom = Headroom::measure(Some(data));
+    // Some file systems have no fixed number.
+    if let Some(disk) = rustix::fs::statvfs(data).ok().filter(|it| it.f_files > 0) {
+        let usable = disk.f_favail.saturating_mul(ROOM_PER_INODE_BYTES);
+        headroom.disk_free_bytes = headroom.disk_free_bytes.map(|it| it.min(usable));
+    }
+    headroom
+}
+
+/// Whether a write that found no room can end a guardian in this way.
+pub(super) fn could_lack_room(error: &Error) -> bool {
+    use harbormint_ordering::Error as Ordering;
+    use harbormint_store::Error as Store;
+    matches!(
+        error,
+        Error::Disk(_)
+            | Error::Stopped
+            | Error::Store(Store::File(_) | Store::Runtime(_))
+            | Error::Ordering(
+                Ordering::Disk(_) | Ordering::File(_) | Ordering::Engine | Ordering::Stopped
+            )
+    )
+}
+
+/// Whether the system has named that as the cause. Most errors keep only its words.
+pub(super) fn says_no_room(error: &Error) -> bool {
+    let words = std::io::Error::from(rustix::io::Errno::NOSPC).to_string();
+    could_lack_room(error) && error.to_string().contains(&words)
 }
 
 /// Starts `guardian` once there is room, and ends it with [`Error::NoSpace`] when there is none.

@@ -2,10 +2,11 @@
 //!
 //! The staged program takes over this process, with its arguments. It is *on trial* until it has
 //! opened. Whatever ends it before that, the service manager starts the installed program again.
+//! An alarm, which outlasts `exec`, ends one that hangs.
 //!
 //! | the record in the data folder says that the staged program | the program that it replaced |
 //! |---|---|
-//! | has not opened | serves, and ignores that file until it is touched |
+//! | has not opened | serves, and tries that file again only if it is touched, or has opened at other guardians |
 //! | has opened | starts it again, since the others may refuse this one |
 
 use std::{
@@ -15,10 +16,15 @@ use std::{
     os::unix::{fs::MetadataExt, process::CommandExt},
     path::{Path, PathBuf},
     process::{Command, Stdio},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::Instant,
 };
 
+use axum::{Router, http::StatusCode, routing::get};
 use commonware_runtime::Clock;
 use commonware_utils::sync::Mutex;
 use futures::future::join_all;
@@ -30,6 +36,7 @@ use harbormint_guardian::{
 use harbormint_protocol::{
     Federation, GuardianId, Line, StagedVersion, limits::PROGRAM_VERSION_BYTES_MAX,
 };
+use nix::unistd::alarm;
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
@@ -38,17 +45,21 @@ use tracing::{info, warn};
 
 use crate::{
     Config,
-    dashboard::ask_version,
+    absence::Absence,
+    dashboard::{VERSION_PATH, ask_version},
     limits::{STAGED_CHECK_TIMEOUT, TRIAL_TIMEOUT},
 };
 
 const RECORD_FILE: &str = ".switch";
 const EXTENSION: &str = "staged";
+/// Has the version of a program that is not on trial.
+const OPENED_PATH: &str = "/version/opened";
 
 pub(super) struct StagedProgram {
     path: PathBuf,
     /// Whether this process is running it.
     is_running: bool,
+    is_on_trial: AtomicBool,
     data: PathBuf,
     own_version: &'static str,
     /// What a switch would record, once the file has passed its check.
@@ -62,6 +73,9 @@ struct Record {
     to: String,
     file: Stamp,
     has_opened: bool,
+    /// How many trials of this file have failed before this one.
+    #[serde(default)]
+    failures: u32,
 }
 
 /// When a file was last written, moved or touched.
@@ -79,7 +93,9 @@ impl StagedProgram {
         let path = Path::new(".").join(config.staged_program.as_ref().unwrap_or(&beside));
         let is_running = path.canonicalize().is_ok_and(|it| it == own);
         let (data, own_version) = (config.data.clone(), config.version);
-        let this = Self { path, is_running, data, own_version, checked: Mutex::default() };
+        let (is_on_trial, checked) = Default::default();
+        let this = Self { path, is_running, is_on_trial, data, own_version, checked };
+        this.set_on_trial(is_running && this.record().is_some_and(|it| !it.has_opened));
         match this.record() {
             Some(last) if last.from == own_version && last.has_opened => {
                 let why = match check(&this.path) {
@@ -95,7 +111,7 @@ impl StagedProgram {
             }
             Some(last) if last.from == own_version => {
                 warn!(
-                    "version {} did not open, so this one serves. To try again, touch {}",
+                    "version {} did not open, so this one serves unless that has opened elsewhere. To try again, touch {}",
                     last.to,
                     this.path.display()
                 );
@@ -105,6 +121,15 @@ impl StagedProgram {
             _ => {}
         }
         Ok(this)
+    }
+
+    /// Tells other guardians that this program has come to stay.
+    pub fn page(self: Arc<Self>) -> Router {
+        let show = async move || match self.is_on_trial.load(Relaxed) {
+            true => Err(StatusCode::SERVICE_UNAVAILABLE),
+            false => Ok(self.own_version),
+        };
+        Router::new().route(OPENED_PATH, get(show))
     }
 
     /// Ends with [`Error::Switch`] if the others have switched without us, or with a failed trial.
@@ -118,9 +143,11 @@ impl StagedProgram {
             self.stand_trial(seat, controls).await?;
             return std::future::pending().await;
         }
-        let mut seen = self.record().filter(|it| it.from == self.own_version).map(|it| it.file);
+        let failed = self.record().filter(|it| it.from == self.own_version);
+        let mut seen = None;
         *self.checked.lock() = None;
         let began = clock.current();
+        let mut absence = Absence::since(began);
         loop {
             let stamp = self.stamp();
             if std::mem::replace(&mut seen, stamp) != stamp {
@@ -132,31 +159,41 @@ impl StagedProgram {
                     thread::spawn(move || tell.send(check(&path)));
                     match checked.await.or(Err(Error::Stopped))? {
                         Ok(version) if *version == *self.own_version => {}
-                        Ok(version) => self.offer(version, file),
+                        Ok(version) => {
+                            let failed = failed.as_ref().filter(|it| it.file == file);
+                            self.offer(
+                                version,
+                                file,
+                                failed.map_or(0, |it| it.failures.saturating_add(1)),
+                            );
+                        }
                         Err(error) => warn!("{} is not staged: {error}", self.path.display()),
                     }
                 }
             }
             let staged = self.checked.lock().clone();
             let monitor = controls.monitor();
-            let heard = monitor.heard().unwrap_or_default();
-            // One that is only restarting is waited for.
-            let is_absent = |id: &GuardianId| {
-                let last = heard.get(id.index()).copied().flatten().map_or(began, |it| it.at);
-                clock.current() >= last + TRIAL_TIMEOUT
-            };
-            let absent = others(seat).filter(is_absent).collect();
-            let version = staged.as_ref().and_then(|it| it.to.parse().ok());
+            let (heard, now) = (monitor.heard().unwrap_or_default(), clock.current());
+            let last = |id: GuardianId| Some(heard.get(id.index()).copied()??.at);
+            let peers = Vec::from_iter(others(seat).map(|id| (id, last(id))));
+            let absent = absence.among(&peers, seat.0.t(), now);
+            let untried = staged.as_ref().filter(|it| it.failures == 0);
+            let version = untried.and_then(|it| it.to.parse().ok());
             controls.stage(version.map(|version| StagedVersion { version, absent }));
-            // We were away at the switch, or the others stopped before they had shown us its block.
-            let could_be_missed = !monitor.status().is_ready()
-                || monitor.amendments().programs.switched_to.as_deref()
-                    == staged.as_ref().map(|it| &*it.to);
-            if let Some(Record { to, .. }) = staged
-                && could_be_missed
-                && seat.0.committee().includes_honest(others_running(seat, &to).await)
-            {
-                return Err(Error::Switch);
+            if let Some(Record { to, failures, .. }) = staged {
+                // We were away at the switch, or the others stopped before they had shown us its block.
+                let could_be_missed = !monitor.status().is_ready()
+                    || monitor.amendments().programs.switched_to.as_deref() == Some(&*to);
+                // Guardians that followed each other's trials could keep a broken program going for ever.
+                let page = if failures == 0 { VERSION_PATH } else { OPENED_PATH };
+                // If it fails only on this machine, the installed one serves for longer each time.
+                let is_time = now >= began + TRIAL_TIMEOUT * failures.saturating_sub(1);
+                if could_be_missed
+                    && is_time
+                    && seat.0.committee().includes_honest(others_showing(seat, page, &to).await)
+                {
+                    return Err(Error::Switch);
+                }
             }
             sleep(SAMPLE_INTERVAL).await;
         }
@@ -169,7 +206,9 @@ impl StagedProgram {
             return;
         };
         info!("switching to version {}", record.to);
+        self.set_on_trial(true);
         let error = self.save(&record).err().unwrap_or_else(|| command(&self.path).exec());
+        self.set_on_trial(false);
         warn!("cannot switch to {}: {error}", self.path.display());
     }
 
@@ -182,8 +221,9 @@ impl StagedProgram {
         let Some(record) = self.record().filter(|it| !it.has_opened) else { return Ok(()) };
         let mut verdict_at = Instant::now() + TRIAL_TIMEOUT;
         while controls.monitor().status().phase != Phase::Live {
+            self.set_on_trial(true);
             if Instant::now() >= verdict_at {
-                if others_running(seat, self.own_version).await + 1 < seat.0.t() {
+                if others_showing(seat, VERSION_PATH, self.own_version).await + 1 < seat.0.t() {
                     let why = "too few guardians run this version: ending, for the installed one to serve";
                     return Err(Error::Config(why.into()));
                 }
@@ -195,14 +235,26 @@ impl StagedProgram {
         saved.map_err(|error| {
             Error::Config(format!("cannot write in {}: {error}", self.data.display()))
         })?;
+        self.set_on_trial(false);
         info!("the staged program has opened: install it when you like");
         Ok(())
     }
 
-    fn offer(&self, version: Line, file: Stamp) {
-        info!("version {version} is staged");
+    /// The alarm ends a process that is on trial, unless it calls this again in time.
+    fn set_on_trial(&self, is_on_trial: bool) {
+        self.is_on_trial.store(is_on_trial, Relaxed);
+        match is_on_trial {
+            true => alarm::set(TRIAL_TIMEOUT.as_secs() as _),
+            false => alarm::cancel(),
+        };
+    }
+
+    fn offer(&self, version: Line, file: Stamp, failures: u32) {
+        if failures == 0 {
+            info!("version {version} is staged");
+        }
         let (from, to) = (self.own_version.into(), version.to_string());
-        *self.checked.lock() = Some(Record { from, to, file, has_opened: false });
+        *self.checked.lock() = Some(Record { from, to, file, has_opened: false, failures });
     }
 
     fn stamp(&self) -> Option<Stamp> {
@@ -223,9 +275,9 @@ impl StagedProgram {
     }
 }
 
-/// How many others say that they run `version`. That is only their word, and decides no more than a restart.
-async fn others_running(seat: (&Federation, PublicKey), version: &str) -> usize {
-    let answers = join_all(others(seat).map(|id| ask_version(seat.0, id))).await;
+/// How many others show `version` on this page. That is only their word, and decides no more than a restart.
+async fn others_showing(seat: (&Federation, PublicKey), page: &str, version: &str) -> usize {
+    let answers = join_all(others(seat).map(|id| ask_version(seat.0, id, page))).await;
     answers.iter().filter(|it| it.as_deref() == Some(version)).count()
 }
 

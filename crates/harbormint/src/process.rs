@@ -109,7 +109,11 @@ fn soon(end: impl FnOnce() + Send + 'static) {
 fn end_on_signals(last_task: Option<fn()>) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
     let is_first = process::id() == 1;
-    for kind in [Signal::TERM].into_iter().chain(is_first.then_some(Signal::INT)) {
+    // The alarm ends a staged program that hangs.
+    for kind in [Signal::TERM]
+        .into_iter()
+        .chain([Signal::INT, Signal::ALARM].into_iter().filter(|_| is_first))
+    {
         let _entered = runtime.enter();
         let mut signals = signal(SignalKind::from_raw(kind.as_raw()))?;
         runtime.spawn(async move {

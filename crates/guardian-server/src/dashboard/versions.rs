@@ -38,7 +38,7 @@ impl Versions {
             let ask = |id: GuardianId| {
                 let (federation, known) = (self.federation.clone(), self.known.clone());
                 tokio::spawn(async move {
-                    if let Some(version) = ask_version(&federation, id).await {
+                    if let Some(version) = ask_version(&federation, id, VERSION_PATH).await {
                         known.lock()[id.index()] = Some(version);
                     }
                 })
@@ -59,13 +59,17 @@ impl Versions {
 }
 
 /// What a guardian says that it runs, if it answers.
-pub(crate) async fn ask_version(federation: &Federation, id: GuardianId) -> Option<String> {
-    federation.reach(id, |it| async { ask(it.url).await.ok_or(()) }).await.ok()
+pub(crate) async fn ask_version(
+    federation: &Federation,
+    id: GuardianId,
+    path: &str,
+) -> Option<String> {
+    federation.reach(id, |it| async { ask(it.url, path).await.ok_or(()) }).await.ok()
 }
 
-async fn ask(url: String) -> Option<String> {
+async fn ask(url: String, path: &str) -> Option<String> {
     let http = tls::client_for([&*url]).timeout(VERSIONS_AGE_MAX).build().ok()?;
-    let page = format!("{}{VERSION_PATH}", url.trim_end_matches('/'));
+    let page = format!("{}{path}", url.trim_end_matches('/'));
     let mut response = http.get(page).send().await.ok()?;
     match response.status().as_u16() {
         200 => {

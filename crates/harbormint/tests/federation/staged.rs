@@ -63,17 +63,7 @@ fn a_program_that_does_not_start_leaves_the_old_one_serving() {
 
         let fails_later = r#"case "$*" in *--check) echo broken ;; *) exit 1 ;; esac"#;
         (0..4).for_each(|number| script(&staged(local, number), fails_later));
-        // As a service manager would.
-        let (mut ended, local) = (0, RefCell::new(local));
-        while ended < 4 {
-            wait_until(|| local.borrow_mut().check_running().is_err());
-            let mut local = local.borrow_mut();
-            for node in local.take_ended() {
-                local.start(node).unwrap();
-                ended += 1;
-            }
-        }
-        let local = local.into_inner();
+        restart_as_they_end(local, 4);
         local.start_all().unwrap();
         member.reissue(&notes).await;
         wait_until(|| (0..4).all(|number| runs(local, number, VERSION)));
@@ -108,6 +98,48 @@ fn a_new_program_that_too_few_others_run_gives_way_to_the_old_one() {
     });
 }
 
+#[test]
+fn a_program_that_hangs_is_ended_and_the_old_one_serves() {
+    with_federation(4, async |local, member| {
+        watch_for_programs(local);
+        let notes = member.deposit(&[0]).await;
+        let hangs = r#"case "$*" in *--check) echo hanging ;; *) exec sleep 600 ;; esac"#;
+        (0..4).for_each(|number| script(&staged(local, number), hangs));
+        restart_as_they_end(local, 4);
+        member.reissue(&notes).await;
+        assert!((0..4).all(|number| has_logged(local, number, "version hanging did not open")));
+    });
+}
+
+/// A script ends the first trial of guardian 3, as a kill would.
+#[test]
+fn a_guardian_whose_trial_was_cut_short_follows_those_that_have_opened() {
+    with_federation(4, async |local, member| {
+        watch_for_programs(local);
+        let (next, version) = next_release(local);
+        (0..3).for_each(|number| fs::hard_link(&next, staged(local, number)).unwrap());
+        let ends_once = r#"case "$*" in *--check) ;; *) mkdir "$0.tried" && kill -9 $$ ;; esac"#;
+        script(&staged(local, 3), &format!("{ends_once}\nexec {} \"$@\"", next.display()));
+        restart_as_they_end(local, 1);
+        wait_until(|| (0..4).all(|number| runs(local, number, &version)));
+        assert!(has_logged(local, 3, "did not open"));
+        member.deposit(&[0]).await;
+    });
+}
+
+/// As a service manager would.
+fn restart_as_they_end(local: &mut Local, count: usize) {
+    let (mut ended, local) = (0, RefCell::new(local));
+    while ended < count {
+        wait_until(|| local.borrow_mut().check_running().is_err());
+        let mut local = local.borrow_mut();
+        for node in local.take_ended() {
+            local.start(node).unwrap();
+            ended += 1;
+        }
+    }
+}
+
 /// Gives each guardian a place of its own for a staged program.
 fn watch_for_programs(local: &mut Local) {
     for number in 0..4 {
@@ -123,7 +155,7 @@ fn staged(local: &Local, number: u8) -> PathBuf {
 }
 
 /// A copy of the program that has another version, and that version.
-fn next_release(local: &Local) -> (PathBuf, String) {
+pub fn next_release(local: &Local) -> (PathBuf, String) {
     let (path, version) = (local.layout().root().join("next"), VERSION.replace("source", "staged"));
     let mut bytes = fs::read(PROGRAM).unwrap();
     let places =
@@ -137,7 +169,7 @@ fn next_release(local: &Local) -> (PathBuf, String) {
 }
 
 /// As the manual says.
-fn install(program: &Path, place: &Path) {
+pub fn install(program: &Path, place: &Path) {
     assert!(Command::new("install").arg(program).arg(place).status().unwrap().success());
 }
 

@@ -1,7 +1,11 @@
 //! What a guardian needs of its disk, and what it does without it.
 
 use std::{
-    fs, thread,
+    fs,
+    io::{self, Read},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    thread,
     time::{Duration, Instant},
 };
 
@@ -46,6 +50,59 @@ fn a_full_disk_stops_a_guardian_with_a_message_until_there_is_room() {
             stage.start(&[3]);
         });
         assert!(!stage.log(3).contains("empty or old"));
+        stage.rely_on(3);
+    });
+}
+
+#[test]
+fn a_guardian_whose_disk_fills_at_once_waits_for_room() {
+    waits_while_another_program_takes(|filler| {
+        let mut file = fs::File::create(filler.join("bytes")).unwrap();
+        let full = io::copy(&mut io::repeat(0).take(1 << 30), &mut file).unwrap_err();
+        assert_eq!(full.kind(), io::ErrorKind::StorageFull);
+    });
+}
+
+#[test]
+fn a_guardian_whose_disk_has_no_inodes_left_waits_for_room() {
+    waits_while_another_program_takes(|filler| {
+        assert!((0..1000).any(|name| fs::File::create(filler.join(name.to_string())).is_err()));
+    });
+}
+
+/// Guardian 3 gets a small disk of its own, in a namespace. `fill` is given a folder on that.
+fn waits_while_another_program_takes(fill: impl Fn(&Path) + Sync) {
+    play(4, EpochRules::default(), |stage| {
+        stage.kill(&[3]);
+        let data = stage.data(3);
+        let (script, saved) = (data.with_extension("sh"), data.with_extension("saved"));
+        fs::rename(&data, &saved).and_then(|()| fs::create_dir(&data)).unwrap();
+        let program = std::mem::replace(&mut stage.local.launch(node(3)).program, script.clone());
+        let mount = format!("mount -t tmpfs -o size=160m,nr_inodes=500 disk {data:?}");
+        let start = format!("{mount} && cp -r {saved:?}/. {data:?} && exec \"$0\" \"$@\"");
+        fs::write(
+            &script,
+            format!("#!/bin/sh\nexec unshare -rm sh -c '{start}' {program:?} \"$@\""),
+        )
+        .unwrap();
+        fs::set_permissions(&script, fs::Permissions::from_mode(0o755)).unwrap();
+        stage.local.launch(node(3)).environment.push(("HARBORMINT_DISK_MARGIN_MB", "100".into()));
+        stage.start(&[3]);
+
+        let pid = stage.local.pid(node(3)).unwrap();
+        let filler = PathBuf::from(format!("/proc/{pid}/root{}/filler", data.display()));
+        stage.under_load(|stage| {
+            for _ in 0..3 {
+                stage.members.spend();
+                fs::create_dir(&filler).unwrap();
+                fill(&filler);
+                stage.wait_for("it to wait", |it| {
+                    it.status(3).filter(|it| it.phase == Phase::DiskFull)
+                });
+                fs::remove_dir_all(&filler).unwrap();
+                stage.wait_until_live(3);
+            }
+        });
         stage.rely_on(3);
     });
 }
