@@ -1,8 +1,10 @@
 //! Keeps a certificate for one domain in the two files that [servers follow](harbormint_transport::http::tls::Tls).
 //!
 //! The files are the only state. The key stays from one certificate to the next, so a renewal
-//! replaces one file, and no crash can leave a chain beside another key.
+//! replaces one file, and no crash can leave a chain beside another key. The chain's last line
+//! names the authority, and readers of PEM pass over it.
 
+mod client;
 mod order;
 
 use std::{
@@ -14,7 +16,7 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -27,9 +29,14 @@ use x509_parser::{extensions::GeneralName, pem::parse_x509_pem, time::ASN1Time};
 use zeroize::Zeroizing;
 
 use crate::files;
+use order::Memory;
 
-/// Between two looks at the certificate, and so between two tries. Let's Encrypt allows five failures an hour.
+/// Between two looks at the certificate, and after a first try that fails. Let's Encrypt allows five failures an hour.
 const PAUSE_MAX: Duration = Duration::from_secs(15 * 60);
+/// The pause doubles with each failure, up to this. Let's Encrypt forgives one failure a day.
+const BACKOFF_MAX: Duration = Duration::from_hours(24);
+/// Stands before the URL of the authority that the chain is from.
+const SOURCE: &str = "ACME directory: ";
 
 #[derive(Args)]
 #[group(skip)]
@@ -58,6 +65,7 @@ pub struct Certificate {
     pub key: PathBuf,
     directory: String,
     listen: SocketAddr,
+    memory: Arc<Memory>,
 }
 
 /// When a certificate is valid, in seconds since 1970.
@@ -71,14 +79,21 @@ impl Options {
     /// `None` if no domain is given.
     pub fn certificate(self, chain: PathBuf, key: PathBuf) -> Option<Certificate> {
         let (directory, listen) = (self.acme_directory, self.listen_acme);
-        Some(Certificate { domain: self.domain?, chain, key, directory, listen })
+        Some(Certificate {
+            domain: self.domain?,
+            chain,
+            key,
+            directory,
+            listen,
+            memory: Arc::default(),
+        })
     }
 }
 
 impl Certificate {
-    /// Gets a new one, unless the files have one with over a third of its life left.
+    /// Gets a new one, unless the files have one from this authority with over a third of its life left.
     pub fn renew_if_due(&self) -> Result<()> {
-        if self.term().is_some_and(|it| !it.is_due(ASN1Time::now().timestamp())) {
+        if self.term().is_some_and(Term::is_fresh) && self.is_from_our_authority() {
             return Ok(());
         }
         let Self { domain, directory, .. } = self;
@@ -93,36 +108,74 @@ impl Certificate {
     /// that the authority would lock the domain out.
     pub fn keep(self) -> Result<Arc<AtomicBool>> {
         let is_failing = Arc::new(AtomicBool::new(false));
+        let mut failures = 0;
         if !self.can_be_served() {
             // A folder that cannot be written takes an operator, and no second try.
             self.keys()?;
-            while !self.try_renewing() {
-                thread::sleep(self.pause());
+            while let Err(pause) = self.try_renewing(&mut failures) {
+                thread::sleep(pause);
             }
         }
         let shown = is_failing.clone();
         thread::Builder::new().name("acme".into()).spawn(move || {
             loop {
-                is_failing.store(!self.try_renewing(), Relaxed);
-                thread::sleep(self.pause());
+                let outcome = self.try_renewing(&mut failures);
+                is_failing.store(outcome.is_err(), Relaxed);
+                thread::sleep(outcome.err().unwrap_or_else(|| self.pause()));
             }
         })?;
         Ok(shown)
     }
 
-    fn try_renewing(&self) -> bool {
-        let Err(error) = self.renew_if_due() else { return true };
-        let (pause, meanwhile) = (humantime::format_duration(self.pause()), self.can_be_served());
-        let meanwhile = if meanwhile { "The last one stays" } else { "Nothing is served" };
-        tracing::error!("{error:#}. {meanwhile}, and the next try is in {pause}");
-        false
+    /// Fails with the pause before the next try. `failures` counts those in a row.
+    fn try_renewing(&self, failures: &mut u32) -> Result<(), Duration> {
+        let Err(error) = self.renew_if_due() else {
+            *failures = 0;
+            return Ok(());
+        };
+        *failures = failures.saturating_add(1);
+        let asked = self.memory.retry_at().map(|it| it.saturating_duration_since(Instant::now()));
+        let pause = backoff(self.term(), *failures).max(asked.unwrap_or_default());
+        let shown = humantime::format_duration(Duration::from_secs(pause.as_secs()));
+        let meanwhile =
+            if self.can_be_served() { "The last one stays" } else { "Nothing is served" };
+        tracing::error!("{error:#}. {meanwhile}, and the next try is in {shown}");
+        Err(pause)
     }
 
     fn renew(&self) -> Result<()> {
         let [account, key] = self.keys()?;
-        let chain = order::place(&self.directory, &account, &self.domain, &key, self.listen)?;
-        Term::of(chain.as_bytes(), &self.domain, &key).context("the authority's is of no use")?;
-        files::replace_for_folder(&self.chain, chain.as_bytes(), 0o644)
+        let chain = order::place(
+            &self.directory,
+            &account,
+            (&self.domain, &key),
+            self.listen,
+            &self.memory,
+        )?;
+        let term = Term::of(chain.as_bytes(), &self.domain, &key);
+        let term = term
+            .context("the authority's is of no use")
+            .inspect_err(|_| self.memory.forget_order())?;
+        self.save(&chain)?;
+        self.memory.forget_order();
+        ensure!(term.is_fresh(), "the new one is due already: is this machine's clock right?");
+        Ok(())
+    }
+
+    fn save(&self, chain: &str) -> Result<()> {
+        let text = format!("{}\n{SOURCE}{}\n", chain.trim_end(), self.directory);
+        files::replace_for_folder(&self.chain, text.as_bytes(), 0o644)
+    }
+
+    /// A chain that names none is taken for this authority's, and says so from then on if it can.
+    fn is_from_our_authority(&self) -> bool {
+        let Ok(chain) = fs::read_to_string(&self.chain) else { return true };
+        let named = chain.lines().find_map(|line| line.strip_prefix(SOURCE));
+        // A link is some other program's way to keep the file.
+        if named.is_none() && !self.chain.is_symlink() {
+            _ = self.save(&chain);
+        }
+        named.is_none_or(|it| it.trim() == self.directory)
     }
 
     /// The account's key and the certificate's. Other servers read the second, by the folder's group.
@@ -157,14 +210,30 @@ impl Term {
         Ok(Self { start: start.timestamp(), end: end.timestamp() })
     }
 
+    fn is_fresh(self) -> bool {
+        !self.is_due(ASN1Time::now().timestamp())
+    }
+
     fn is_due(self, now: i64) -> bool {
         now >= self.end - (self.end - self.start) / 3
     }
 
-    /// It leaves room for 30 tries, however short-lived the certificate is.
+    /// The longest pause after a failure. It leaves room for ten tries.
+    fn backoff_max(self) -> Duration {
+        Duration::from_secs(((self.end - self.start) / 30).max(1) as u64).min(BACKOFF_MAX)
+    }
+
+    /// It is short, however short-lived the certificate is.
     fn pause(self) -> Duration {
         Duration::from_secs(((self.end - self.start) / 100).max(1) as u64).min(PAUSE_MAX)
     }
+}
+
+/// How long to wait after so many `failures` in a row.
+fn backoff(term: Option<Term>, failures: u32) -> Duration {
+    let (first, longest) =
+        term.map_or((PAUSE_MAX, BACKOFF_MAX), |it| (it.pause(), it.backoff_max()));
+    first.saturating_mul(2u32.saturating_pow(failures.saturating_sub(1))).min(longest)
 }
 
 /// Reads a name as people paste it, such as `https://Mint.Example.org/`.
@@ -217,6 +286,14 @@ mod tests {
         let term = Term { start: day, end: 91 * day };
         assert_eq!([0, 60, 61, 92].map(|it| term.is_due(it * day)), [false, false, true, true]);
         assert_eq!(term.pause() * 4, Duration::from_secs(3600));
+    }
+
+    #[test]
+    fn tries_that_keep_failing_come_down_to_one_a_day() {
+        for term in [None, Some(Term { start: 0, end: 90 * 86_400 })] {
+            let minutes = [1, 2, 3, 8, u32::MAX].map(|it| backoff(term, it).as_secs() / 60);
+            assert_eq!(minutes, [15, 30, 60, 24 * 60, 24 * 60]);
+        }
     }
 
     #[test]

@@ -1,16 +1,22 @@
 //! One order at a certificate authority, by ACME's HTTP-01 challenge (RFC 8555, section 8.3).
 
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::{Arc, Mutex, PoisonError},
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use axum::{Router, extract::Path, http::StatusCode, routing::get};
 use harbormint_transport::http::{self, Capacity};
 use instant_acme::{
     Account, AuthorizationStatus, ChallengeHandle, ChallengeType, Identifier, Key, NewOrder, Order,
-    RetryPolicy,
+    OrderStatus, RetryPolicy,
 };
 use rcgen::{CertificateParams, DistinguishedName, KeyPair};
 use tokio::{runtime, time::timeout};
+
+use super::client::Client;
 
 /// For a whole order.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -19,13 +25,37 @@ const POLLING: RetryPolicy = RetryPolicy::new().backoff(1.5).timeout(TIMEOUT);
 const CAPACITY: Capacity =
     Capacity { connections: 32, bytes: 8 << 20, time_per_second: Duration::from_millis(250) };
 
+/// What one try leaves for the next.
+#[derive(Default)]
+pub struct Memory {
+    /// The URL of an order for which the authority may have issued a certificate. It issues few.
+    order: Mutex<Option<String>>,
+    /// Until when it has asked not to be called.
+    retry_at: Arc<Mutex<Option<Instant>>>,
+}
+
+impl Memory {
+    pub fn retry_at(&self) -> Option<Instant> {
+        *self.retry_at.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Has the next try place a new order.
+    pub fn forget_order(&self) {
+        self.replace_order(None);
+    }
+
+    fn replace_order(&self, url: Option<String>) -> Option<String> {
+        std::mem::replace(&mut self.order.lock().unwrap_or_else(PoisonError::into_inner), url)
+    }
+}
+
 /// Returns the chain, in PEM. The authority opens an account for a key that it does not know yet.
 pub fn place(
     directory: &str,
     account: &KeyPair,
-    domain: &str,
-    key: &KeyPair,
+    (domain, key): (&str, &KeyPair),
     listen: SocketAddr,
+    memory: &Memory,
 ) -> Result<String> {
     let place = async {
         let secret = account.serialized_der();
@@ -33,14 +63,20 @@ pub fn place(
             Key::from_pkcs8_der(secret.into())?,
             secret.to_vec().try_into().map_err(anyhow::Error::msg)?,
         );
-        let opened = Account::builder()?.create_from_key(signer, directory.into()).await;
+        let client = Box::new(Client::new(directory, memory.retry_at.clone())?);
+        let opened =
+            Account::builder_with_http(client).create_from_key(signer, directory.into()).await;
         let (account, _) = opened.with_context(|| format!("no account at {directory}"))?;
+        if let Some(chain) = resume(&account, memory).await? {
+            return Ok(chain);
+        }
         let mut order =
             account.new_order(&NewOrder::new(&[Identifier::Dns(domain.into())])).await?;
         prove(&mut order, listen).await?;
 
         let mut request = CertificateParams::new([domain.to_owned()])?;
         request.distinguished_name = DistinguishedName::new();
+        memory.replace_order(Some(order.url().into()));
         order.finalize_csr(request.serialize_request(key)?.der()).await?;
         Ok(order.poll_certificate(&POLLING).await?)
     };
@@ -50,6 +86,29 @@ pub fn place(
     placed.ok().with_context(|| format!("{directory} has not finished in {TIMEOUT:?}"))?
 }
 
+/// The certificate of an earlier try's order, unless the authority has none and will issue none.
+async fn resume(account: &Account, memory: &Memory) -> Result<Option<String>> {
+    let url = memory.order.lock().unwrap_or_else(PoisonError::into_inner).clone();
+    let Some(url) = url else { return Ok(None) };
+    let fetch = async {
+        let mut order = account.order(url).await?;
+        match order.state().status {
+            OrderStatus::Processing | OrderStatus::Valid => {
+                order.poll_certificate(&POLLING).await.map(Some)
+            }
+            _ => Ok(None),
+        }
+    };
+    match fetch.await {
+        Err(instant_acme::Error::Api(problem))
+            if matches!(problem.status, Some(403 | 404 | 410)) =>
+        {
+            Ok(None)
+        }
+        outcome => Ok(outcome?),
+    }
+}
+
 /// Shows that the domain leads here, unless the authority still knows that.
 async fn prove(order: &mut Order, listen: SocketAddr) -> Result<()> {
     let mut all = order.authorizations();
@@ -57,7 +116,8 @@ async fn prove(order: &mut Order, listen: SocketAddr) -> Result<()> {
     if one.status == AuthorizationStatus::Pending {
         let challenge = one.challenge(ChallengeType::Http01);
         let mut challenge = challenge.context("the authority does not offer HTTP-01")?;
-        tokio::spawn(http::serve(http::listen(listen)?, page(&challenge), CAPACITY, |_, _| ()));
+        let (port, page) = (http::listen(listen)?.into(), page(&challenge).into());
+        tokio::spawn(http::accept(port, page, CAPACITY, |_, _| ()));
         challenge.set_ready().await?;
     }
     let outcome = order.poll_ready(&POLLING).await;
@@ -68,7 +128,7 @@ async fn prove(order: &mut Order, listen: SocketAddr) -> Result<()> {
     if let Some(why) = one.refresh().await?.challenges.iter().find_map(|it| it.error.as_ref()) {
         bail!("check that the name leads to this machine, and that port 80 is open: {why}");
     }
-    ensure!(outcome? == instant_acme::OrderStatus::Ready, "the authority has refused the order");
+    ensure!(outcome? == OrderStatus::Ready, "the authority has refused the order");
     Ok(())
 }
 

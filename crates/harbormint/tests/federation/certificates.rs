@@ -4,12 +4,20 @@ use std::{
     fs,
     io::Write,
     net::{SocketAddr, TcpListener, TcpStream},
-    os::unix::fs::PermissionsExt,
+    os::unix::{fs::PermissionsExt, net::UnixDatagram},
     process::{Command, Stdio},
+    sync::{Arc, Mutex},
+    time::Duration,
 };
 
+use axum::{
+    Json, Router,
+    http::{StatusCode, Uri},
+    response::IntoResponse,
+};
 use harbormint_seeds as seeds;
 use harbormint_testkit::local::{Layout, Local, Node, Ports};
+use harbormint_transport::http::{self, Capacity, Entrance, tls::Tls};
 use reqwest::{Certificate, Client, tls::TlsInfo};
 use serde_json::json;
 
@@ -25,7 +33,7 @@ const FAILING: &str = "\nharbormint_tls_renewal_failing 1\n";
 struct Scene {
     shell: Shell,
     local: Local,
-    _authority: [Running; 2],
+    authority: [Running; 2],
 }
 
 /// The gateways' ports that stand in for others.
@@ -64,7 +72,7 @@ impl Scene {
             ),
             format!("pebble -config pebble.json -dnsserver {dns}"),
         ];
-        let _authority = lines.map(|line| {
+        let authority = lines.map(|line| {
             let (program, options) = line.split_once(' ').unwrap();
             let mut command = Command::new(program);
             command.args(options.split(' ')).current_dir(shell.path(""));
@@ -76,7 +84,7 @@ impl Scene {
         for port in [Port::Acme, Port::Management, Port::Dns] {
             wait_until(|| TcpStream::connect(at(port)).is_ok());
         }
-        let scene = Self { shell, local, _authority };
+        let scene = Self { shell, local, authority };
         let root = scene.get(&format!("https://{}/roots/0", scene.at(Port::Management))).unwrap();
         let trusted = fs::File::options().append(true).open(scene.shell.path("trusted.pem"));
         trusted.unwrap().write_all(root.0.as_bytes()).unwrap();
@@ -94,7 +102,13 @@ impl Scene {
             "serve --federation mint/federation.json --domain {DOMAIN} --threads 1 --listen {listen} \
              --listen-metrics {metrics} --listen-acme {challenged} --acme-directory https://{directory}/dir"
         );
-        self.shell.start(&line, &[("SSL_CERT_FILE", "trusted.pem")])
+        self.shell.start(
+            &line,
+            &[
+                ("SSL_CERT_FILE", "trusted.pem"),
+                ("NOTIFY_SOCKET", self.shell.path("notify").to_str().unwrap()),
+            ],
+        )
     }
 
     /// A page and its server's certificate, if a client that trusts only Pebble accepts that.
@@ -128,11 +142,15 @@ impl Scene {
 
     /// Puts a certificate for the same key in its place, of which only the last third is left.
     fn age_certificate(&self) {
+        self.put_certificate(1000, 400);
+    }
+
+    fn put_certificate(&self, age_s: u64, left_s: u64) {
         let key = String::from_utf8(self.read("mint/tls/privkey.pem")).unwrap();
         let mut terms = rcgen::CertificateParams::new([DOMAIN.to_owned()]).unwrap();
         let now = x509_parser::time::ASN1Time::now().to_datetime();
-        terms.not_before = now - std::time::Duration::from_secs(1000);
-        terms.not_after = now + std::time::Duration::from_secs(400);
+        terms.not_before = now - std::time::Duration::from_secs(age_s);
+        terms.not_after = now + std::time::Duration::from_secs(left_s);
         let old = terms.self_signed(&rcgen::KeyPair::from_pem(&key).unwrap()).unwrap().pem();
         fs::write(self.shell.path("mint/tls/fullchain.pem"), &old).unwrap();
         let trusted = [self.read("trusted.pem"), old.into()].concat();
@@ -142,7 +160,7 @@ impl Scene {
 
 #[test]
 fn one_port_has_the_gateway_and_the_wallet_and_a_restart_needs_no_authority() {
-    let scene = Scene::new(90 * 86_400);
+    let mut scene = Scene::new(90 * 86_400);
     let server = scene.serve(Port::Acme, Port::Http);
     wait_until(|| scene.page("/").is_some());
     let (page, first) = scene.page("/").unwrap();
@@ -156,7 +174,9 @@ fn one_port_has_the_gateway_and_the_wallet_and_a_restart_needs_no_authority() {
     }
 
     drop(server);
-    let _server = scene.serve(Port::Elsewhere, Port::Http);
+    // The authority is stopped.
+    scene.authority.iter_mut().for_each(|it| it.0.kill().unwrap());
+    let _server = scene.serve(Port::Acme, Port::Http);
     wait_until(|| scene.page("/").is_some());
     assert_eq!(scene.page("/").unwrap().1, first);
     assert_eq!(scene.shell.log().matches("asking for a TLS certificate").count(), 1);
@@ -204,4 +224,106 @@ fn a_first_try_that_fails_is_not_repeated_at_once() {
     let mut server = scene.serve(Port::Elsewhere, Port::Http);
     wait_until(|| scene.shell.log().contains("Nothing is served, and the next try is in 15m"));
     assert!(server.0.try_wait().unwrap().is_none());
+}
+
+#[test]
+fn a_certificate_from_another_authority_does_not_keep_the_one_now_named_from_being_asked() {
+    let scene = Scene::new(90 * 86_400);
+    let server = scene.serve(Port::Acme, Port::Http);
+    wait_until(|| scene.page("/").is_some());
+    drop(server);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _entered = runtime.enter();
+    let calls = withhold_certificates(&scene);
+    let _server = scene.serve(Port::Elsewhere, Port::Http);
+    wait_until(|| scene.metrics().contains(FAILING));
+    assert!(calls.lock().unwrap().iter().any(|it| it == "/finalize"));
+    assert!(scene.page("/").is_some(), "the last one stays");
+}
+
+#[test]
+fn systemd_hears_of_no_start_while_the_first_proof_fails() {
+    let scene = Scene::new(90 * 86_400);
+    let systemd = UnixDatagram::bind(scene.shell.path("notify")).unwrap();
+    let _server = scene.serve(Port::Acme, Port::Elsewhere);
+    wait_until(|| scene.shell.log().contains("that port 80 is open"));
+    systemd.set_nonblocking(true).unwrap();
+    assert!(systemd.recv(&mut [0; 64]).is_err(), "it has said that it is ready");
+}
+
+#[test]
+fn a_failed_download_is_repeated_without_a_new_order_and_no_sooner_than_the_authority_asks() {
+    let scene = Scene::new(90 * 86_400);
+    fs::create_dir(scene.shell.path("mint/tls")).unwrap();
+    let key = rcgen::KeyPair::generate().unwrap().serialize_pem();
+    fs::write(scene.shell.path("mint/tls/privkey.pem"), key).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _entered = runtime.enter();
+    let calls = withhold_certificates(&scene);
+    scene.put_certificate(100, 40);
+
+    let _server = scene.serve(Port::Elsewhere, Port::Http);
+    let pauses = || {
+        let log = scene.shell.log();
+        Vec::from_iter(
+            log.lines().filter_map(|it| Some(it.split_once("the next try is in ")?.1.to_owned())),
+        )
+    };
+    wait_until(|| pauses().len() >= 3);
+    let count = |path| calls.lock().unwrap().iter().filter(|it| *it == path).count();
+    assert_eq!((count("/newOrder"), count("/finalize"), count("/certificate")), (1, 1, 3));
+    assert_eq!(pauses(), ["1s", "2s", "59m 59s"]);
+}
+
+/// An authority that issues, but hands nothing over, and the third time asks for an hour's pause.
+/// Returns the paths that it is called at.
+fn withhold_certificates(scene: &Scene) -> Arc<Mutex<Vec<String>>> {
+    let (address, calls) = (scene.at(Port::Elsewhere), Arc::<Mutex<Vec<String>>>::default());
+    let noted = calls.clone();
+    let answer = async move |uri: Uri| {
+        let (at, mut calls) =
+            (|page: &str| format!("https://{address}/{page}"), noted.lock().unwrap());
+        calls.push(uri.path().into());
+        let count = |path| calls.iter().filter(|it| *it == path).count();
+        let name = json!({ "type": "dns", "value": DOMAIN });
+        let is_issued = count("/finalize") >= count("/newOrder");
+        let (status, body) = match uri.path() {
+            "/dir" | "/newNonce" => (
+                200,
+                json!({
+                    "newNonce": at("newNonce"), "newAccount": at("newAccount"), "newOrder": at("newOrder")
+                }),
+            ),
+            "/newAccount" => (200, json!({ "status": "valid" })),
+            "/proof" => (200, json!({ "identifier": name, "status": "valid", "challenges": [] })),
+            "/certificate" => {
+                (503, json!({ "type": "urn:ietf:params:acme:error:serverInternal", "status": 503 }))
+            }
+            _ => (
+                200,
+                json!({
+                    "status": if is_issued { "valid" } else { "ready" }, "identifiers": [name],
+                    "authorizations": [at("proof")], "finalize": at("finalize"), "certificate": at("certificate"),
+                }),
+            ),
+        };
+        let pause = if count("/certificate") >= 3 { "3600" } else { "0" };
+        let headers = [
+            ("replay-nonce", "nonce".into()),
+            ("location", at("order")),
+            ("retry-after", pause.into()),
+        ];
+        (StatusCode::from_u16(status).unwrap(), headers, Json(body)).into_response()
+    };
+    let tls = Tls::read(&scene.shell.path("trusted.pem"), &scene.shell.path("key.pem")).unwrap();
+    let entrance = Entrance { tls: Some(tls), ..http::listen(address).unwrap().into() };
+    let capacity =
+        Capacity { connections: 32, bytes: 8 << 20, time_per_second: Duration::from_secs(1) };
+    tokio::spawn(http::accept(
+        entrance,
+        Router::new().fallback(answer).into(),
+        capacity,
+        |_, _| (),
+    ));
+    calls
 }

@@ -81,7 +81,8 @@ pub fn announce_start() {
     }
 }
 
-async fn accept<T: Clone + Send + Sync + 'static>(
+/// [`serve`] for a server beside the main one: it has no metrics, and tells systemd nothing.
+pub async fn accept<T: Clone + Send + Sync + 'static>(
     Entrance { listener, tls, is_plain_too, proxies, .. }: Entrance,
     site: Site,
     capacity: Capacity,
