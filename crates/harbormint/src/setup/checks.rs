@@ -42,6 +42,10 @@ pub fn for_phones(federation: &Federation, gateways: &[String], wallet: &str) ->
     for url in &gateways {
         let served: Federation = ask_once_up(url, "/federation")?;
         ensure!(served.id() == federation.id(), "the gateway at {url} serves another mint");
+        ensure!(
+            served.fingerprint() == federation.fingerprint(),
+            "the gateway at {url} has a federation file with other addresses: after a `setup move`, it needs the same as this"
+        );
     }
     reserve_answers(&reserve)?;
     ask_once_up::<serde_json::Value>(wallet, "/manifest.webmanifest").map(drop)

@@ -12,7 +12,7 @@ use super::{
     machine::{Machine, keep_federation},
     roster::Site,
 };
-use crate::{acme::parse_domain, pages, reserve, serve};
+use crate::{acme::parse_domain, files, pages, reserve, serve};
 
 #[derive(Args)]
 pub struct Reserve {
@@ -79,6 +79,10 @@ impl Open {
             "that mint was founded with another reserve's key"
         );
         keep_federation(&gateway.federation, &federation)?;
+        // After a `setup move` the mint is the same, but the link below pins the new file.
+        if files::read_json::<Federation>(&gateway.federation)?.fingerprint() != fingerprint {
+            files::rewrite(&gateway.federation, &serde_json::to_vec_pretty(&federation)?)?;
+        }
         machine.set("reserve", "mints", vec![&*gateway.federation.to_string_lossy()])?;
         machine.start("reserve")?;
         machine.start("serve")?;

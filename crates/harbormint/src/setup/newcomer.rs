@@ -1,12 +1,15 @@
 //! `harbormint setup join`: takes a guardian's seat in a running mint, and then serves in it.
 
-use std::{io::Write, time::Duration};
+use std::{
+    env, ffi::OsString, future::poll_fn, io::Write, os::unix::process::CommandExt, process,
+    task::Poll, time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
-use clap::{Arg, Args};
+use clap::{Arg, ArgAction, Args, Command, parser::ValueSource};
 use futures::future::join_all;
-use harbormint_client::amendments::{follow_invite, follow_mint};
+use harbormint_client::amendments::{follow, follow_invite, follow_mint};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_guardian::{inherit, judge};
 use harbormint_guardian_server::{
@@ -25,7 +28,7 @@ use harbormint_transport::{
 };
 use harbormint_wallet::fetch_federation;
 use reqwest::Method;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     machine::{Machine, keep_federation},
@@ -105,7 +108,9 @@ impl Newcomer {
         if self.no_serve {
             return Ok(());
         }
-        match harbormint_guardian_server::serve(self.guardian)? {}
+        // A process of that command can stage a program, and hands over when it is stopped.
+        let failure = process::Command::new(env::current_exe()?).args(as_guardian()?).exec();
+        Err(failure).context("cannot start `harbormint guardian`")
     }
 
     /// Each step can be repeated, so it may be cut short at any time.
@@ -170,7 +175,56 @@ impl Newcomer {
             follow_mint(federation, None, PATIENCE).await;
         }
         save(&keys)?;
-        take_seat(federation, &keys.identity).await
+        // The mint may need this guardian as soon as it is seated, so no slow call may hold that up.
+        let is_seated = poll_fn(|_| federation.find(&identity).map_or(Poll::Pending, Poll::Ready));
+        tokio::select! {
+            biased;
+            _ = join_all(federation.guardian_ids().map(|id| keep_following(federation, id))) => Ok(()),
+            _ = is_seated => Ok(()),
+            outcome = take_seat(federation, &keys.identity) => outcome,
+        }
+    }
+}
+
+/// The arguments of `harbormint guardian`, with those of its options that this process was given.
+fn as_guardian() -> Result<Vec<OsString>> {
+    let tethered = Arg::new("tethered").long("tethered").action(ArgAction::SetTrue).global(true);
+    let join =
+        Newcomer::augment_args(Command::new("join")).mut_args(|it| it.env(None).required(false));
+    let setup = Command::new("setup").subcommand(join);
+    let program = Command::default().arg(&tethered).subcommand(setup).ignore_errors(true);
+    let given = program.try_get_matches()?;
+    let given = given.subcommand().and_then(|(_, setup)| setup.subcommand_matches("join"));
+    let given = given.context("this is not `setup join`")?;
+    let mut words = vec![OsString::from("guardian")];
+    for option in Config::augment_args(Command::default()).get_arguments().chain([&tethered]) {
+        let (id, Some(long)) = (option.get_id().as_str(), option.get_long()) else { continue };
+        if given.value_source(id) != Some(ValueSource::CommandLine) {
+            continue;
+        }
+        let flag = OsString::from(format!("--{long}"));
+        words.extend(given.get_raw(id).into_iter().flatten().map(|value| {
+            match option.get_action().takes_values() {
+                true => [&*flag, value].join("=".as_ref()),
+                false => flag.clone(),
+            }
+        }));
+    }
+    Ok(words)
+}
+
+/// Takes the amendments that one guardian shows, for ever.
+async fn keep_following(federation: &Federation, guardian: GuardianId) {
+    let proxy = &Proxy::default();
+    loop {
+        let ask = |site: harbormint_protocol::Guardian| async move {
+            timeout(PATIENCE, follow(federation, &site.url, proxy))
+                .await
+                .map_err(drop)?
+                .map_err(drop)
+        };
+        _ = federation.reach(guardian, ask).await;
+        sleep(POLL_GAP).await;
     }
 }
 
@@ -193,13 +247,15 @@ fn draw_identity(federation: &Federation, seat: Option<GuardianId>) -> Result<Si
 
 /// Gets its shares and says so, until an amendment has seated it.
 async fn take_seat(federation: &Federation, key: &SigningKey) -> Result<()> {
-    let mut petitioner = Petitioner { federation, key, last: None, ask_again_at: Instant::now() };
+    let mut petitioner =
+        Petitioner { federation, key, heard: 0, last: None, ask_again_at: Instant::now() };
     let mut told_of = Vec::new();
     while federation.find(&key.public()).is_none() {
         let order = federation.amendments().pending_replacement(&key.public());
         let order = order.context("the operators have called this replacement off. If they order it again, run this again")?;
         let (up, mut shown): (Vec<_>, Vec<Replacement>) = read(federation, "replacement").await?;
         shown.retain(|it| it.order == order);
+        petitioner.hear(&shown);
         let chain = federation.amendments();
         let seating = chain.0.iter().rev().find_map(|link| link.amendment.replacement());
         let next = match seating {
@@ -243,11 +299,23 @@ async fn take_seat(federation: &Federation, key: &SigningKey) -> Result<()> {
 struct Petitioner<'a> {
     federation: &'a Federation,
     key: &'a SigningKey,
+    /// The number of the last petition that an honest ledger has taken.
+    heard: u64,
     last: Option<Petition>,
     ask_again_at: Instant,
 }
 
 impl Petitioner<'_> {
+    /// The ledger ignores a petition below one from an earlier run, so that must be made again.
+    fn hear(&mut self, shown: &[Replacement]) {
+        let mut numbers = Vec::from_iter(shown.iter().map(|it| it.number));
+        numbers.sort_unstable();
+        self.heard = numbers.into_iter().nth_back(self.federation.f()).unwrap_or(0).max(self.heard);
+        if self.last.take_if(|it| it.number < self.heard).is_some() {
+            self.ask_again_at = Instant::now();
+        }
+    }
+
     /// In a leaver's seat, it asks helpers for pieces until those add up.
     fn ask(&mut self, up: &[GuardianId], shown: &[Replacement]) -> Option<(u64, Plea)> {
         let Self { federation, key, .. } = *self;
@@ -296,9 +364,10 @@ impl Petitioner<'_> {
         Ok(plea.map(|it| (self.next_number(), it)))
     }
 
-    /// It goes by the clock, so that it is above those of an earlier run too.
+    /// A petition of an earlier run may still be on its way, so the step is random: the two must differ.
     fn next_number(&self) -> u64 {
-        (1_000 * harbormint_wallet::now_s()).max(self.last.as_ref().map_or(0, |it| it.number + 1))
+        let last = self.last.as_ref().map_or(0, |it| it.number).max(self.heard);
+        last + 1 + u64::from(rand::random::<u32>())
     }
 }
 
