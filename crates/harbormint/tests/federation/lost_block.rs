@@ -2,10 +2,14 @@
 
 use std::{fs, time::Instant};
 
+use harbormint_guardian::Phase;
+
 use crate::{
-    gate::{secure, start, stop},
+    backups::{copy, empty, lose_gateway},
+    gate::{reboot, secure, start, stop},
     harness::{PATIENCE, with_federation},
     restart::recover,
+    shell::wait_until,
 };
 
 const BELOW_THE_ROWS: &str = "no ledger reaches the reserve's rows";
@@ -32,5 +36,34 @@ fn operators_can_seal_an_era_whose_block_every_log_has_lost() {
             assert!(said.is_ok(), "{}", said.unwrap_err());
         });
         stop(local, 0..4);
+    });
+}
+
+/// The guide's answer to this is a signed restart with `--accept-loss`.
+#[test]
+fn operators_can_seal_an_era_of_which_only_backups_are_left_beside_a_sound_reserve() {
+    with_federation(4, async |local, member| {
+        member.deposit(&[3]).await;
+        stop(local, 0..4);
+        let folders = Vec::from_iter(local.guardians().map(|it| local.layout().data(it)));
+        folders.iter().for_each(|it| copy(it.clone(), it.with_extension("old")));
+        local.start_all().unwrap();
+        secure(local, &member).await;
+
+        lose_gateway(local);
+        stop(local, 0..4);
+        reboot(local, 0..4);
+        empty(local, 0..4);
+        folders.iter().for_each(|it| copy(it.with_extension("old"), it.clone()));
+        start(local, 0..4);
+        let waits = |node| local.status(node).is_ok_and(|it| matches!(it.phase, Phase::Waiting(_)));
+        wait_until(|| local.guardians().all(waits));
+        wait_until(|| {
+            recover(local, 0, "seal 0").err().is_none_or(|it| it.contains(BELOW_THE_ROWS))
+        });
+        let said = recover(local, 0, "seal 0");
+        harbormint_known_bug::fails(1247, BELOW_THE_ROWS, || {
+            assert!(said.is_ok(), "{}", said.unwrap_err());
+        });
     });
 }

@@ -1,13 +1,18 @@
 //! Fees that have covered a loss at the reserve back notes from then on.
 
 use harbormint_protocol::{Amount, Charter, NoteFee};
+use harbormint_testkit::local::Node;
 use serde_json::Value;
 
 use crate::{
+    amended::{carry, get},
     audit::invite,
+    backups::{change_reserve, copy, empty, lose_gateway},
+    gate::{reboot, start, stop},
     harness::{guardian, with_charter},
     pin::{adopt, back_up, restore, until_adopted, until_all},
-    shell::Shell,
+    restart::restart,
+    shell::{Shell, wait_until},
 };
 
 #[test]
@@ -48,5 +53,48 @@ fn fees_that_have_covered_a_loss_are_not_paid_out() {
         until_all(local, |it| it.redeemed == free && it.unpaid == 0);
         let last = audit();
         assert!(last["backed"] == true && last["current"]["fees"] == 0, "{last}");
+    });
+}
+
+/// The guardians go back to before the payout. The reserve keeps it, and every note is covered.
+#[test]
+fn a_mint_is_backed_after_a_restart_has_lost_only_a_payout_of_fees() {
+    let charge = |charter: &mut Charter| charter.note_fee = NoteFee(Amount(5));
+    with_charter(4, charge, async |local, _| {
+        let (shell, invite) = (Shell::new(), invite(local));
+        let wallet = |line: &str| shell.wallet("ada", line).unwrap();
+        for line in [&format!("join {invite}"), "faucet 9000", "deposit 8000"] {
+            wallet(line);
+        }
+        let treasury = wallet("account")["address"].as_str().unwrap().to_owned();
+        let fees = until_all(local, |it| it.deposited == 8000).fees;
+        local.settled_status().unwrap();
+        stop(local, 0..4);
+        let folders = Vec::from_iter(local.guardians().map(|it| local.layout().data(it)));
+        folders.iter().for_each(|it| copy(it.clone(), it.with_extension("old")));
+        local.start_all().unwrap();
+        carry(local, &format!("--pay-fees {fees} --to {treasury}"));
+        until_all(local, |it| it.redeemed == fees && it.unpaid == 0);
+        let link =
+            format!("{}/mints/{}/amendments/1", local.url(Node::Reserve), local.federation().id());
+        wait_until(|| get(&link).is_some());
+
+        lose_gateway(local);
+        stop(local, 0..4);
+        reboot(local, 0..4);
+        change_reserve(local, "DELETE FROM guardian_rows");
+        empty(local, 0..4);
+        folders.iter().for_each(|it| copy(it.with_extension("old"), it.clone()));
+        start(local, 0..4);
+        restart(local, 0, 0..3, "--accept-loss");
+        wait_until(|| {
+            local.guardians().all(|it| get(&(local.url(it) + "/amendments/1")).is_some())
+        });
+        local.start_all().unwrap();
+
+        let audit = shell.command(&format!("audit {invite}")).output().unwrap();
+        harbormint_known_bug::fails(1248, "The reserve's payouts are not the ledger's", || {
+            assert!(audit.status.success(), "{}", String::from_utf8_lossy(&audit.stdout));
+        });
     });
 }

@@ -357,6 +357,13 @@ fn a_statement_that_names_an_era_which_has_ended_counts_as_silence() {
 }
 
 #[test]
+fn a_cheat_that_stamps_an_ended_era_on_its_lies_is_named() {
+    let proofs = proofs_across(LIAR, 0, [1; 7]);
+    let is_named = proofs.iter().any(|it| it.culprit(MINT.federation()) == Some(GuardianId(LIAR)));
+    harbormint_known_bug::fails(1246, "no proof", || assert!(is_named, "no proof names the liar"));
+}
+
+#[test]
 fn a_lie_convicts_within_any_era_and_a_bad_share_whatever_its_era() {
     for era in [0, 1, u32::MAX] {
         proofs_across(LIAR, era, [era; 7]).into_iter().for_each(assert_convicts);

@@ -1,7 +1,7 @@
 //! A mint that must stay closed does so for a simulated minute, while a member asks it to spend.
 //!
 //! The tests on real processes can only wait a few seconds for that, and a slow machine might need
-//! longer to open by mistake.
+//! longer to open by mistake. Those that are expected to fail show a mint that should have opened by then.
 
 use std::{ops::Range, sync::atomic::Ordering::Relaxed, time::Duration};
 
@@ -52,6 +52,76 @@ fn old_disks_stay_closed_after_a_reboot_while_the_reserve_is_down() {
 #[test]
 fn a_quorum_of_old_disks_stays_closed_while_the_true_one_is_away() {
     roll_back(0..3, reboot);
+}
+
+#[test]
+fn a_power_cut_heals_although_one_guardian_has_long_been_dead() {
+    simulate_one_epoch(4, async |world| {
+        world.stop(3);
+        world.sleep(TEMPTATION).await;
+        world.deposit(8).await;
+        (0..3).for_each(|guardian| world.stop(guardian));
+        reboot(world);
+        (0..3).for_each(|guardian| world.start(guardian));
+        world.sleep(TEMPTATION).await;
+        let phases = [0, 1, 2].map(|guardian| world.status(guardian).phase);
+        harbormint_known_bug::fails(1240, "RollCall", || assert_eq!(phases, [Phase::Live; 3]));
+    });
+}
+
+/// The images order only a request that was waiting when they were taken, and nobody gets its receipt.
+/// The two histories may order that in the same block, so several are tried.
+#[test]
+fn true_folders_reopen_the_mint_after_images_have_ordered_a_block_for_nobody() {
+    let mut tries = [500, 800, 200].into_iter().flat_map(|ms| (0..4).map(move |late| (ms, late)));
+    let closed = tries.find_map(|(ms, late)| wait_of_true_folders(Duration::from_millis(ms), late));
+    harbormint_known_bug::fails(1242, "OtherHistory", || assert_eq!(closed, None));
+}
+
+/// The images are taken so long after a request. In the true history one guardian then starts `late`.
+fn wait_of_true_folders(after: Duration, late: u8) -> Option<Phase> {
+    let mut closed = None;
+    simulate_one_epoch(4, async |world| {
+        let notes = deposit(world).await;
+        let mut payer = member(world).await;
+        (0..4).for_each(|guardian| world.delay(guardian, Duration::from_millis(300)));
+        select! {
+            _ = payer.spend(&notes) => panic!("it is answered already"),
+            () = world.sleep(after) => {},
+        }
+        let take_disks = |world: &mut World| {
+            (0..4).for_each(|guardian| world.stop(guardian));
+            [0, 1, 2, 3].map(|guardian| world.machines[guardian].disk.image())
+        };
+        let images = take_disks(world);
+        (0..4).for_each(|guardian| world.delay(guardian, Duration::from_millis(5)));
+        world.replace_client().await;
+
+        // The reserve gets no rows of the true history.
+        let is_reserve_down = world.setups[0].reserve.is_down.clone();
+        is_reserve_down.store(true, Relaxed);
+        (0..4).filter(|it| *it != late).for_each(|guardian| world.start(guardian));
+        world.sleep(Duration::from_secs(10)).await;
+        world.start(late);
+        world.wait_until_live().await;
+        world.wait_until_level().await;
+        let true_folders = take_disks(world);
+        is_reserve_down.store(false, Relaxed);
+
+        for (disks, are_true) in [(images, false), (true_folders, true)] {
+            (0..4).for_each(|guardian| world.stop(guardian));
+            world.replace_client().await;
+            reboot(world);
+            for guardian in 0..4 {
+                world.machines[usize::from(guardian)].disk.restore(&disks[usize::from(guardian)]);
+                world.start(guardian);
+            }
+            world.sleep(TEMPTATION / 2).await;
+            closed = (0..4).map(|it| world.status(it).phase).find(|it| *it != Phase::Live);
+            assert!(are_true || closed.is_none(), "the images did not open: {closed:?}");
+        }
+    });
+    closed
 }
 
 /// Starts only these `guardians`, on disks from before a spend, and asks them for a second one.

@@ -72,6 +72,44 @@ fn the_mint_needs_no_reserve_once_the_replacement_is_called_off() {
     });
 }
 
+#[test]
+fn the_mint_serves_while_a_removal_waits_for_the_reserve() {
+    simulate_one_epoch(5, async |world| {
+        world.setups[0].reserve.is_down.store(true, Relaxed);
+        order(world, Change::ChangeRoster(Seating::Remove(GuardianId(4)).into(), terms())).await;
+        world.sleep(LONG).await;
+        let status = world.status(HONEST);
+        harbormint_known_bug::fails(1241, "NotApplying", || {
+            assert!(status.is_ready(), "{:?}", status.readiness);
+        });
+
+        world.setups[0].reserve.is_down.store(false, Relaxed);
+        until(world, async || is_handed_over(world).await).await;
+    });
+}
+
+#[test]
+fn members_pay_each_other_although_the_reserve_dies_just_as_a_newcomer_is_ready() {
+    simulate_one_epoch(4, async |world| {
+        let mut payer = member(world, &world.federation.clone()).await;
+        payer.deposit().await;
+        // So the seating waits for a pledge.
+        world.stop(ABSENT);
+        get_ready(world, [CHEAT, HONEST, LEAVER]).await;
+        world.setups[0].reserve.is_down.store(true, Relaxed);
+        let notes = payer.notes.clone();
+        payer.next_guardian = HONEST;
+        let has_paid = select! {
+            new_notes = payer.spend(&notes) => new_notes.is_some(),
+            () = world.sleep(LONG) => false,
+        };
+        let status = world.status(HONEST);
+        harbormint_known_bug::fails(1241, "does not apply the blocks", || {
+            assert!(has_paid, "{}", status.readiness.explain(&status.phase));
+        });
+    });
+}
+
 /// What the absent guardian finds when it comes back.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Meets {

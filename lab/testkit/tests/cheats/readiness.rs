@@ -102,6 +102,20 @@ fn while_withheld_shares_halt_the_mint_guardians_say_only_that_ordering_works() 
 }
 
 #[test]
+fn no_honest_guardian_is_ready_while_withheld_shares_halt_the_mint() {
+    simulate_one_epoch(7, async |world| {
+        withhold_while_one_is_away(world).await;
+        let noticed = world.sleep(3 * NOTICE_MAX);
+        let first = select(Box::pin(world.deposit(1)), Box::pin(noticed)).await;
+        assert!(matches!(first, Either::Right(_)), "the request was served");
+        let ready = world.honest().into_iter().filter(|it| world.status(*it).is_ready()).count();
+        harbormint_known_bug::fails(1245, "are ready", || {
+            assert!(ready == 0, "no note is issued, and {ready} honest guardians are ready");
+        });
+    });
+}
+
+#[test]
 fn five_guardians_that_serve_with_one_link_cut_are_ready_until_one_of_them_stops() {
     simulate_one_epoch(7, async |world| {
         stays_open(world, 1).await;
