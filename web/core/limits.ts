@@ -30,6 +30,8 @@ export const ABSENT_SLOTS_MIN = 256;
 export const OPEN_SLOTS_MAX = 64;
 export const SLOT_TAGS = 8;
 export const BLOCK_COUNTERS = 256;
+/** The links in one mint update. Its text leaves room for a token beside it. */
+export const UPDATE_BYTES_MAX = 2 ** 19;
 export const PAGE_SALTS_MAX = 1024;
 export const SERIES_COUNT = 1024;
 export const SERIES_LENGTH = 2 ** 32;
@@ -76,6 +78,12 @@ export const PASTED_CHARACTERS_MAX = 2 ** 21;
 export const STORAGE_OPEN_MS_MAX = 10_000;
 /** How long a call waits for its turn at a store that another tab or process holds. */
 export const STORAGE_TURN_MS_MAX = 10_000;
+/** With one more, a read is still within the 4 KiB that a gateway's rate limit counts as one call. */
+export const SEARCH_PAGE_ITEMS = 125;
+/** A search writes its answers down after so many calls. */
+export const SEARCH_UNSAVED_CALLS_MAX = 64;
+/** The cash-out addresses whose payees the wallet remembers. */
+export const CASH_OUTS_MAX = 100;
 export const READS_AT_ONCE_MAX = 12;
 export const COLLECTIONS_AT_ONCE_MAX = 32;
 /** Of those that wait for the same party. */
