@@ -1,11 +1,18 @@
 # Bug 1241: a change of guardians stops all payments while the reserve is down
 
-**Open.** The probe and a separate test showed it. No answer is wrong, and the mint opens when the reserve is back.
+**Mended if the reserve is down beforehand. Open if it dies in the last moments.** The probe and a separate test showed it. No answer is wrong, and the mint opens when the reserve is back.
 
-**How it shows.** Operators approve a removal while the reserve is down, or the reserve dies just as a newcomer is ready. No request is served. The change cannot be called off, since no block is applied. `/ready` blames the disk, and only the log names the reserve.
+**How it showed.** Operators approved a removal while the reserve was down. Within seconds no request was served. The change could not be called off, since no block was applied, and `/ready` blamed the disk.
 
-**The cause.** Once a change is ready, guardians [answer only while the reserve confirms their era](../pledges.md). Only a newcomer holds a change back until the reserve answers, and a removal has none.
+**The cause.** Once a change is ready, guardians [answer only while the reserve confirms their era](../pledges.md). Only a newcomer held a change back until the reserve answered, and a removal has none.
 
-**What to try.** Each guardian could hold back its vote for a resharing until the reserve answers. That would leave the short time after the last vote, which needs another way to end an era.
+**The fix.** A guardian casts its vote for a resharing only once the reserve has answered it, and is no copy. All that stay must vote, so the change waits while the mint serves, and can be called off. `/ready` names the reserve among the reasons why no block is applied.
 
-**The tests.** cheats: `the_mint_serves_while_a_removal_waits_for_the_reserve` and `members_pay_each_other_although_the_reserve_dies_just_as_a_newcomer_is_ready` are expected to fail.
+**The cost.** One call to the reserve for each guardian and keyset.
+
+**The test.** cheats: `the_mint_serves_while_a_removal_waits_for_the_reserve`.
+
+## What is left
+
+If the reserve dies after the last vote, or after a newcomer's last word, and before the handover, payments wait for it and nothing can call the change off. That needs another way to end an era, which has not been tried.
+cheats' `members_pay_each_other_although_the_reserve_dies_just_as_a_newcomer_is_ready` is expected to fail.

@@ -20,8 +20,10 @@ use std::{
 
 use commonware_macros::select;
 use harbormint_ledger::{Amendments, Rotations};
-use harbormint_protocol::{AmendmentStep, Ballot, Chain, Endorsement, GuardianId, Petition, Plea};
-use harbormint_reserve::{Board, LinkReport};
+use harbormint_protocol::{
+    Act, AmendmentStep, Ballot, Chain, Endorsement, GuardianId, Petition, Plea, Proposal,
+};
+use harbormint_reserve::{Board, LinkReport, TipKeeper};
 use rotator::{Due, Rotator};
 use tokio::sync::{mpsc, watch};
 
@@ -90,14 +92,14 @@ impl Ballots {
 /// Puts each step that is due into the lane, again and again until the ledger has it.
 pub(crate) async fn run<E: Runtime>(
     amender: Arc<Amender<E>>,
-    reserve: impl Board,
+    reserve: impl Board + TipKeeper,
 ) -> Result<Infallible, Error> {
     // Any other step could make a rival of a lost link. What is carried already only needs endorsing.
     select! {
         taken_in = lost::take_in(&amender, &reserve) => taken_in?,
-        never = take_steps(&amender, Steps::Endorsements) => return never,
+        never = take_steps(&amender, &reserve, Steps::Endorsements) => return never,
     }
-    take_steps(&amender, Steps::All).await
+    take_steps(&amender, &reserve, Steps::All).await
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -106,7 +108,11 @@ enum Steps {
     All,
 }
 
-async fn take_steps<E: Runtime>(amender: &Amender<E>, steps: Steps) -> Result<Infallible, Error> {
+async fn take_steps<E: Runtime>(
+    amender: &Amender<E>,
+    reserve: &impl TipKeeper,
+    steps: Steps,
+) -> Result<Infallible, Error> {
     let (clock, ballots) = (&amender.context, &amender.ballots);
     let ledger = amender.monitor.shown_amendments();
     let mut handed_in = ballots.handed_in.subscribe();
@@ -114,6 +120,7 @@ async fn take_steps<E: Runtime>(amender: &Amender<E>, steps: Steps) -> Result<In
     let mut staged = amender.staging.0.subscribe();
     let mut petition = ballots.petition.subscribe();
     let mut rotator = Rotator::new(amender.keyring.clone());
+    let mut has_heard_reserve = false;
     loop {
         // An endorsement is an answer: a ledger that may have gone back must give none.
         let may_answer = amender.monitor.lifecycle().may_answer();
@@ -165,6 +172,20 @@ async fn take_steps<E: Runtime>(amender: &Amender<E>, steps: Steps) -> Result<In
             rotating.again_at_s.and_then(|it| UNIX_EPOCH.checked_add(Duration::from_secs(it)));
         let wake_at = timer.into_iter().chain(is_waiting.then_some(retry_at)).min();
         due.retain(|step| may_answer && !under_way.contains(step));
+        // The last resharing makes a change of size ready. From then on payments need the reserve.
+        let due_count = due.len();
+        if !std::mem::take(&mut has_heard_reserve) {
+            due.retain(|step| !accepts_resharing(step, &amendments.rotations));
+        }
+        let awaits_reserve = due.len() < due_count;
+        let reserve_is_up = async {
+            if !awaits_reserve {
+                std::future::pending::<()>().await;
+            }
+            while !ask_reserve(clock, reserve.rows()).await.is_ok_and(|it| !it.is_copy) {
+                clock.sleep(RESERVE_RETRY_INTERVAL).await;
+            }
+        };
         for step in due {
             under_way.push(step.clone());
             let Some(entry) = Admitted::amendment(step, &amender.seat.federation) else { continue };
@@ -182,8 +203,15 @@ async fn take_steps<E: Runtime>(amender: &Amender<E>, steps: Steps) -> Result<In
             _ = staged.changed() => {},
             _ = petition.changed() => {},
             () = retry => {},
+            () = reserve_is_up => has_heard_reserve = true,
         }
     }
+}
+
+fn accepts_resharing(step: &AmendmentStep, rotations: &Rotations) -> bool {
+    let AmendmentStep::Rotation(step) = step else { return false };
+    matches!(step.act, Act::Vote(Proposal::Announce(_), _))
+        && rotations.current.as_ref().is_some_and(|it| it.sharing.reshares.is_some())
 }
 
 /// Shows the reserve each new link, and all of them again if it has gone back to a backup.

@@ -121,7 +121,8 @@ impl Readiness {
         let own = match (self.obstacle, self.outage) {
             _ if *phase != Phase::Live => format!("This guardian is {phase}. "),
             (Some(Obstacle::NotApplying), _) => "This guardian does not apply the blocks that are \
-                final: its disk may be stuck, or a segment under repair. "
+                final: its disk may be stuck, or a segment under repair. If guardians are being changed, \
+                it waits for the reserve. "
                 .into(),
             (Some(Obstacle::Frozen), _) => {
                 "This guardian's tasks stand still: its disk may be stuck. ".into()

@@ -79,9 +79,8 @@ fn the_mint_serves_while_a_removal_waits_for_the_reserve() {
         order(world, Change::ChangeRoster(Seating::Remove(GuardianId(4)).into(), terms())).await;
         world.sleep(LONG).await;
         let status = world.status(HONEST);
-        harbormint_known_bug::fails(1241, "NotApplying", || {
-            assert!(status.is_ready(), "{:?}", status.readiness);
-        });
+        assert!(status.is_ready(), "{:?}", status.readiness);
+        world.pay_promptly(1).await;
 
         world.setups[0].reserve.is_down.store(false, Relaxed);
         until(world, async || is_handed_over(world).await).await;
@@ -104,7 +103,7 @@ fn members_pay_each_other_although_the_reserve_dies_just_as_a_newcomer_is_ready(
             () = world.sleep(LONG) => false,
         };
         let status = world.status(HONEST);
-        harbormint_known_bug::fails(1241, "does not apply the blocks", || {
+        harbormint_known_bug::fails(1241, "it waits for the reserve", || {
             assert!(has_paid, "{}", status.readiness.explain(&status.phase));
         });
     });
