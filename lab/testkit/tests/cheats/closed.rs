@@ -8,6 +8,7 @@ use std::{ops::Range, sync::atomic::Ordering::Relaxed, time::Duration};
 use commonware_macros::select;
 use harbormint_guardian::Phase;
 use harbormint_protocol::OwnedNote;
+use harbormint_testkit::simulator::runtime::Image;
 
 use crate::{
     member::Member,
@@ -15,6 +16,7 @@ use crate::{
 };
 
 const TEMPTATION: Duration = Duration::from_mins(1);
+const HOP: Duration = Duration::from_millis(300);
 
 #[test]
 fn with_three_of_seven_dead_nothing_is_accepted_until_one_is_back() {
@@ -69,24 +71,24 @@ fn a_power_cut_heals_although_one_guardian_has_long_been_dead() {
     });
 }
 
-/// The images order only a request that was waiting when they were taken, and nobody gets its receipt.
-/// The two histories may order that in the same block, so several are tried.
+/// The images finish a block that was under way when they were taken, and nobody gets its receipt.
+/// How many hops that moment is from the request depends on who leads, so several are tried.
 #[test]
 fn true_folders_reopen_the_mint_after_images_have_ordered_a_block_for_nobody() {
-    let mut tries = [500, 800, 200].into_iter().flat_map(|ms| (0..4).map(move |late| (ms, late)));
-    let closed = tries.find_map(|(ms, late)| wait_of_true_folders(Duration::from_millis(ms), late));
+    let moments = [7, 9, 5, 11].map(|half_hops| HOP * half_hops / 2);
+    let closed = moments.into_iter().find_map(wait_of_true_folders);
     harbormint_known_bug::fails(1242, "OtherHistory", || assert_eq!(closed, None));
 }
 
-/// The images are taken so long after a request. In the true history one guardian then starts `late`.
-fn wait_of_true_folders(after: Duration, late: u8) -> Option<Phase> {
+/// Why a true folder stays closed, if the images were taken so long `after` a request.
+fn wait_of_true_folders(after: Duration) -> Option<Phase> {
     let mut closed = None;
     simulate_one_epoch(4, async |world| {
-        let notes = deposit(world).await;
+        let (waiting, others) = (deposit(world).await, deposit(world).await);
         let mut payer = member(world).await;
-        (0..4).for_each(|guardian| world.delay(guardian, Duration::from_millis(300)));
+        (0..4).for_each(|guardian| world.delay(guardian, HOP));
         select! {
-            _ = payer.spend(&notes) => panic!("it is answered already"),
+            _ = payer.spend(&waiting) => return,
             () = world.sleep(after) => {},
         }
         let take_disks = |world: &mut World| {
@@ -97,29 +99,32 @@ fn wait_of_true_folders(after: Duration, late: u8) -> Option<Phase> {
         (0..4).for_each(|guardian| world.delay(guardian, Duration::from_millis(5)));
         world.replace_client().await;
 
-        // The reserve gets no rows of the true history.
+        // The true history has another request too, and the reserve gets no rows of it.
         let is_reserve_down = world.setups[0].reserve.is_down.clone();
         is_reserve_down.store(true, Relaxed);
-        (0..4).filter(|it| *it != late).for_each(|guardian| world.start(guardian));
-        world.sleep(Duration::from_secs(10)).await;
-        world.start(late);
+        (0..3).for_each(|guardian| world.start(guardian));
+        let mut other = member(world).await;
+        other.next_guardian = 0;
+        assert!(other.spend(&others).await.is_some());
+        world.start(3);
         world.wait_until_live().await;
         world.wait_until_level().await;
         let true_folders = take_disks(world);
         is_reserve_down.store(false, Relaxed);
 
-        for (disks, are_true) in [(images, false), (true_folders, true)] {
-            (0..4).for_each(|guardian| world.stop(guardian));
-            world.replace_client().await;
+        let start_on = async |world: &mut World, disks: &[Image; 4]| {
+            // Clients too, since one with a receipt of the true history would halt the images.
+            (0..world.machines.len() as u8).for_each(|machine| world.stop(machine));
             reboot(world);
-            for guardian in 0..4 {
-                world.machines[usize::from(guardian)].disk.restore(&disks[usize::from(guardian)]);
+            for (guardian, disk) in (0..4).zip(disks) {
+                world.machines[usize::from(guardian)].disk.restore(disk);
                 world.start(guardian);
             }
             world.sleep(TEMPTATION / 2).await;
-            closed = (0..4).map(|it| world.status(it).phase).find(|it| *it != Phase::Live);
-            assert!(are_true || closed.is_none(), "the images did not open: {closed:?}");
-        }
+            [0, 1, 2, 3].map(|guardian| world.status(guardian).phase)
+        };
+        assert_eq!(start_on(world, &images).await, [Phase::Live; 4]);
+        closed = start_on(world, &true_folders).await.into_iter().find(|it| *it != Phase::Live);
     });
     closed
 }
