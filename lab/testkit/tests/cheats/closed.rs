@@ -72,16 +72,18 @@ fn a_power_cut_heals_although_one_guardian_has_long_been_dead() {
 }
 
 /// The images finish a block that was under way when they were taken, and nobody gets its receipt.
-/// How many hops that moment is from the request depends on who leads, so several are tried.
+/// Whether the true history has that block too depends on who leads, so several are tried.
 #[test]
 fn true_folders_reopen_the_mint_after_images_have_ordered_a_block_for_nobody() {
     let moments = [7, 9, 5, 11].map(|half_hops| HOP * half_hops / 2);
-    let closed = moments.into_iter().find_map(wait_of_true_folders);
+    let mut tries = moments.into_iter().flat_map(|after| (0..4).map(move |late| (after, late)));
+    let closed = tries.find_map(|(after, late)| wait_of_true_folders(after, late));
     harbormint_known_bug::fails(1242, "OtherHistory", || assert_eq!(closed, None));
 }
 
-/// Why a true folder stays closed, if the images were taken so long `after` a request.
-fn wait_of_true_folders(after: Duration) -> Option<Phase> {
+/// Why a true folder stays closed, if the images were taken so long `after` a request. In the true
+/// history one guardian then starts `late`.
+fn wait_of_true_folders(after: Duration, late: u8) -> Option<Phase> {
     let mut closed = None;
     simulate_one_epoch(4, async |world| {
         let (waiting, others) = (deposit(world).await, deposit(world).await);
@@ -102,11 +104,11 @@ fn wait_of_true_folders(after: Duration) -> Option<Phase> {
         // The true history has another request too, and the reserve gets no rows of it.
         let is_reserve_down = world.setups[0].reserve.is_down.clone();
         is_reserve_down.store(true, Relaxed);
-        (0..3).for_each(|guardian| world.start(guardian));
+        (0..4).filter(|it| *it != late).for_each(|guardian| world.start(guardian));
         let mut other = member(world).await;
-        other.next_guardian = 0;
+        other.next_guardian = (late + 1) % 4;
         assert!(other.spend(&others).await.is_some());
-        world.start(3);
+        world.start(late);
         world.wait_until_live().await;
         world.wait_until_level().await;
         let true_folders = take_disks(world);
