@@ -71,64 +71,53 @@ fn a_power_cut_heals_although_one_guardian_has_long_been_dead() {
     });
 }
 
-/// The images finish a block that was under way when they were taken, and nobody gets its receipt.
-/// Whether the true history has that block too depends on who leads, so several are tried.
+/// The images order one request, whose sender is gone by then. So nobody gets its receipt.
 #[test]
 fn true_folders_reopen_the_mint_after_images_have_ordered_a_block_for_nobody() {
-    let moments = [7, 9, 5, 11].map(|half_hops| HOP * half_hops / 2);
-    let mut tries = moments.into_iter().flat_map(|after| (0..4).map(move |late| (after, late)));
-    let closed = tries.find_map(|(after, late)| wait_of_true_folders(after, late));
-    harbormint_known_bug::fails(1242, "OtherHistory", || assert_eq!(closed, None));
-}
-
-/// Why a true folder stays closed, if the images were taken so long `after` a request. In the true
-/// history one guardian then starts `late`.
-fn wait_of_true_folders(after: Duration, late: u8) -> Option<Phase> {
-    let mut closed = None;
     simulate_one_epoch(4, async |world| {
-        let (waiting, others) = (deposit(world).await, deposit(world).await);
-        let mut payer = member(world).await;
-        (0..4).for_each(|guardian| world.delay(guardian, HOP));
-        select! {
-            _ = payer.spend(&waiting) => return,
-            () = world.sleep(after) => {},
-        }
+        let (first, second) = (deposit(world).await, deposit(world).await);
         let take_disks = |world: &mut World| {
-            (0..4).for_each(|guardian| world.stop(guardian));
-            [0, 1, 2, 3].map(|guardian| world.machines[guardian].disk.image())
-        };
-        let images = take_disks(world);
-        (0..4).for_each(|guardian| world.delay(guardian, Duration::from_millis(5)));
-        world.replace_client().await;
-
-        // The true history has another request too, and the reserve gets no rows of it.
-        let is_reserve_down = world.setups[0].reserve.is_down.clone();
-        is_reserve_down.store(true, Relaxed);
-        (0..4).filter(|it| *it != late).for_each(|guardian| world.start(guardian));
-        let mut other = member(world).await;
-        other.next_guardian = (late + 1) % 4;
-        assert!(other.spend(&others).await.is_some());
-        world.start(late);
-        world.wait_until_live().await;
-        world.wait_until_level().await;
-        let true_folders = take_disks(world);
-        is_reserve_down.store(false, Relaxed);
-
-        let start_on = async |world: &mut World, disks: &[Image; 4]| {
             // Clients too, since one with a receipt of the true history would halt the images.
             (0..world.machines.len() as u8).for_each(|machine| world.stop(machine));
-            reboot(world);
+            [0, 1, 2, 3].map(|guardian| world.machines[guardian].disk.image())
+        };
+        let start_on = async |world: &mut World, disks: &[Image; 4]| {
             for (guardian, disk) in (0..4).zip(disks) {
                 world.machines[usize::from(guardian)].disk.restore(disk);
                 world.start(guardian);
             }
+            world.replace_client().await;
             world.sleep(TEMPTATION / 2).await;
             [0, 1, 2, 3].map(|guardian| world.status(guardian).phase)
         };
+        let (position, images) = (world.status(0).mark.position, take_disks(world));
+
+        // The reserve gets no rows of the true history.
+        world.setups[0].reserve.is_down.store(true, Relaxed);
         assert_eq!(start_on(world, &images).await, [Phase::Live; 4]);
-        closed = start_on(world, &true_folders).await.into_iter().find(|it| *it != Phase::Live);
+        assert!(member(world).await.spend(&first).await.is_some());
+        world.wait_until_level().await;
+        let true_folders = take_disks(world);
+        world.setups[0].reserve.is_down.store(false, Relaxed);
+
+        reboot(world);
+        assert_eq!(start_on(world, &images).await, [Phase::Live; 4]);
+        (0..4).for_each(|guardian| world.delay(guardian, HOP));
+        let mut sender = member(world).await;
+        select! {
+            _ = sender.spend(&second) => panic!("it is answered already"),
+            () = world.sleep(HOP) => {},
+        }
+        (4..world.machines.len() as u8).for_each(|client| world.stop(client));
+        world.sleep(TEMPTATION / 2).await;
+        assert!(world.status(0).mark.position > position, "the images have ordered nothing");
+        (0..4).for_each(|guardian| world.delay(guardian, HOP / 60));
+
+        take_disks(world);
+        reboot(world);
+        let phases = start_on(world, &true_folders).await;
+        harbormint_known_bug::fails(1242, "OtherHistory", || assert_eq!(phases, [Phase::Live; 4]));
     });
-    closed
 }
 
 /// Starts only these `guardians`, on disks from before a spend, and asks them for a second one.
