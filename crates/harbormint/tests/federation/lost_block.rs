@@ -2,14 +2,11 @@
 
 use std::{fs, time::Instant};
 
-use harbormint_guardian::Phase;
-
 use crate::{
     backups::{copy, empty, lose_gateway},
     gate::{reboot, secure, start, stop},
     harness::{PATIENCE, with_federation},
     restart::recover,
-    shell::wait_until,
 };
 
 const BELOW_THE_ROWS: &str = "no ledger reaches the reserve's rows";
@@ -56,12 +53,11 @@ fn operators_can_seal_an_era_of_which_only_backups_are_left_beside_a_sound_reser
         empty(local, 0..4);
         folders.iter().for_each(|it| copy(it.with_extension("old"), it.clone()));
         start(local, 0..4);
-        let waits = |node| local.status(node).is_ok_and(|it| matches!(it.phase, Phase::Waiting(_)));
-        wait_until(|| local.guardians().all(waits));
-        wait_until(|| {
-            recover(local, 0, "seal 0").err().is_none_or(|it| it.contains(BELOW_THE_ROWS))
-        });
-        let said = recover(local, 0, "seal 0");
+        let (began, mut said) = (Instant::now(), recover(local, 0, "seal 0"));
+        while said.as_ref().is_err_and(|it| !it.contains(BELOW_THE_ROWS)) {
+            assert!(began.elapsed() < PATIENCE, "{said:?}");
+            said = recover(local, 0, "seal 0");
+        }
         harbormint_known_bug::fails(1247, BELOW_THE_ROWS, || {
             assert!(said.is_ok(), "{}", said.unwrap_err());
         });

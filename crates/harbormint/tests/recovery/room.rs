@@ -57,7 +57,8 @@ fn a_full_disk_stops_a_guardian_with_a_message_until_there_is_room() {
 #[test]
 fn a_guardian_whose_disk_fills_at_once_waits_for_room() {
     waits_while_another_program_takes(|filler| {
-        let mut file = fs::File::create(filler.join("bytes")).unwrap();
+        let mut file =
+            fs::File::options().create(true).append(true).open(filler.join("bytes")).unwrap();
         let full = io::copy(&mut io::repeat(0).take(1 << 30), &mut file).unwrap_err();
         assert_eq!(full.kind(), io::ErrorKind::StorageFull);
     });
@@ -95,8 +96,9 @@ fn waits_while_another_program_takes(fill: impl Fn(&Path) + Sync) {
             for _ in 0..3 {
                 stage.members.spend();
                 fs::create_dir(&filler).unwrap();
-                fill(&filler);
                 stage.wait_for("it to wait", |it| {
+                    // The guardian deletes old files of its own, which makes room again.
+                    fill(&filler);
                     it.status(3).filter(|it| it.phase == Phase::DiskFull)
                 });
                 fs::remove_dir_all(&filler).unwrap();
