@@ -1,13 +1,14 @@
 //! A mint that must stay closed does so for a simulated minute, while a member asks it to spend.
 //!
 //! The tests on real processes can only wait a few seconds for that, and a slow machine might need
-//! longer to open by mistake.
+//! longer to open by mistake. Those that are expected to fail show a mint that should have opened by then.
 
 use std::{ops::Range, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use commonware_macros::select;
 use harbormint_guardian::Phase;
 use harbormint_protocol::OwnedNote;
+use harbormint_testkit::simulator::runtime::Image;
 
 use crate::{
     member::Member,
@@ -15,6 +16,7 @@ use crate::{
 };
 
 const TEMPTATION: Duration = Duration::from_mins(1);
+const HOP: Duration = Duration::from_millis(300);
 
 #[test]
 fn with_three_of_seven_dead_nothing_is_accepted_until_one_is_back() {
@@ -52,6 +54,70 @@ fn old_disks_stay_closed_after_a_reboot_while_the_reserve_is_down() {
 #[test]
 fn a_quorum_of_old_disks_stays_closed_while_the_true_one_is_away() {
     roll_back(0..3, reboot);
+}
+
+#[test]
+fn a_power_cut_heals_although_one_guardian_has_long_been_dead() {
+    simulate_one_epoch(4, async |world| {
+        world.stop(3);
+        world.sleep(TEMPTATION).await;
+        world.deposit(8).await;
+        (0..3).for_each(|guardian| world.stop(guardian));
+        reboot(world);
+        (0..3).for_each(|guardian| world.start(guardian));
+        world.sleep(TEMPTATION).await;
+        let phases = [0, 1, 2].map(|guardian| world.status(guardian).phase);
+        harbormint_known_bug::fails(1240, "RollCall", || assert_eq!(phases, [Phase::Live; 3]));
+    });
+}
+
+/// The images order one request, whose sender is gone by then. So nobody gets its receipt.
+#[test]
+fn true_folders_reopen_the_mint_after_images_have_ordered_a_block_for_nobody() {
+    simulate_one_epoch(4, async |world| {
+        let (first, second) = (deposit(world).await, deposit(world).await);
+        let take_disks = |world: &mut World| {
+            // Clients too, since one with a receipt of the true history would halt the images.
+            (0..world.machines.len() as u8).for_each(|machine| world.stop(machine));
+            [0, 1, 2, 3].map(|guardian| world.machines[guardian].disk.image())
+        };
+        let start_on = async |world: &mut World, disks: &[Image; 4]| {
+            for (guardian, disk) in (0..4).zip(disks) {
+                world.machines[usize::from(guardian)].disk.restore(disk);
+                world.start(guardian);
+            }
+            world.replace_client().await;
+            world.sleep(TEMPTATION / 2).await;
+            [0, 1, 2, 3].map(|guardian| world.status(guardian).phase)
+        };
+        let (position, images) = (world.status(0).mark.position, take_disks(world));
+
+        // The reserve gets no rows of the true history.
+        world.setups[0].reserve.is_down.store(true, Relaxed);
+        assert_eq!(start_on(world, &images).await, [Phase::Live; 4]);
+        assert!(member(world).await.spend(&first).await.is_some());
+        world.wait_until_level().await;
+        let true_folders = take_disks(world);
+        world.setups[0].reserve.is_down.store(false, Relaxed);
+
+        reboot(world);
+        assert_eq!(start_on(world, &images).await, [Phase::Live; 4]);
+        (0..4).for_each(|guardian| world.delay(guardian, HOP));
+        let mut sender = member(world).await;
+        select! {
+            _ = sender.spend(&second) => panic!("it is answered already"),
+            () = world.sleep(HOP) => {},
+        }
+        (4..world.machines.len() as u8).for_each(|client| world.stop(client));
+        world.sleep(TEMPTATION / 2).await;
+        assert!(world.status(0).mark.position > position, "the images have ordered nothing");
+        (0..4).for_each(|guardian| world.delay(guardian, HOP / 60));
+
+        take_disks(world);
+        reboot(world);
+        let phases = start_on(world, &true_folders).await;
+        harbormint_known_bug::fails(1242, "OtherHistory", || assert_eq!(phases, [Phase::Live; 4]));
+    });
 }
 
 /// Starts only these `guardians`, on disks from before a spend, and asks them for a second one.
