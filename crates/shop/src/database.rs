@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | have lost commits, with their log or a bit of it | the [`Watermark`] is ahead of them | they are refused, and left as they are |
 //! | are a backup or a copy | their [`DirectoryId`] or their watermark is missing | API keys are void, and numbers skip ahead |
-//! | are an old image of the disk | the ledger has the wallet's next tags: see `recall.rs` | the same |
+//! | are an old image of the disk | the ledger has the wallet's next tags, or a restore that it has not heard of: see `recall.rs` | the same |
 
 use std::{
     fs::{self, DirBuilder, File},

@@ -93,6 +93,31 @@ pub async fn list(shop: &Arc<Shop>, order: &str, refund: &Payment) -> Result<(),
     }
 }
 
+/// Fails if the operation with this `number`, which has the key of `refund`, has refunded another order.
+pub async fn check_order(
+    shop: &Arc<Shop>,
+    order: &str,
+    refund: &Payment,
+    number: u64,
+) -> Result<(), Error> {
+    let (wallet, of) = (&shop.wallet, order.to_owned());
+    let is_own =
+        !wallet.is_recalled(number)? && wallet.label(number)?.is_some_and(|it| it == refund.label);
+    if !is_own
+        && shop.with_books(move |shop, books| are_all_listed(shop, books, &of)).await?
+        && Listed::read(shop, order).await?.amount_of(&refund.label.key).is_none()
+    {
+        return Err(wallet::Error::KeyReused(refund.label.key.clone()).into());
+    }
+    Ok(())
+}
+
+/// Whether each paid refund of `order` is sure to be listed. Release 0.5 listed none, and no id fixed its orders' tags.
+pub fn are_all_listed(shop: &Shop, books: &Connection, order: &str) -> Result<bool, Error> {
+    let request = orders::get(shop, books, order)?.request;
+    Ok(orders::payee_of(&request) == Some(shop.wallet.order_payee(order)))
+}
+
 fn key_of(order: &str) -> String {
     id_from("refunds", &order)
 }

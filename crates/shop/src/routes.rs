@@ -122,11 +122,15 @@ async fn authorize(
         let key = key.clone();
         shop.books.run(move |books| api_keys::role_of(books, &key))
     };
-    let moves_money = needed == Role::Owner && call.method() == Method::POST;
-    let may_be_void = moves_money && !shop.has_reached(Stage::Asking);
+    // The folder may yet prove to be an old image.
+    let may_be_void = !shop.has_reached(Stage::Asking);
     let mut role = look_up().await?;
-    if may_be_void {
-        shop.reach(Stage::Asking).await?;
+    if may_be_void && needs_sure_key(&call, needed) {
+        let reached = shop.reach(Stage::Asking).await;
+        // A program follows the events through an outage too, and they hold no token.
+        if call.uri().path() != "/v1/events" {
+            reached?;
+        }
         role = look_up().await?;
     }
     if role != needed && role != Role::Owner {
@@ -139,8 +143,20 @@ async fn authorize(
     }
     call.extensions_mut().insert(role);
     let mut response = next.run(call).await;
+    if may_be_void {
+        look_up().await?;
+    }
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     Ok(response)
+}
+
+/// Whether a call moves or shows money, or undoes something. The books may answer others while the mint is down.
+fn needs_sure_key(call: &Request, needed: Role) -> bool {
+    match (call.uri().path(), needed) {
+        ("/v1/orders" | "/v1/codes", _) => false,
+        (_, Role::Owner) => true,
+        (_, Role::Till) => call.method() == Method::POST,
+    }
 }
 
 async fn pay(State(shop): Shared, body: Body) -> Answer {

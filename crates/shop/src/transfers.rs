@@ -18,7 +18,7 @@ use crate::{
     idempotency::IdempotencyKey,
     limits::PATIENCE,
     recall,
-    refunds::Listed,
+    refunds::{Listed, are_all_listed},
     shop::Shop,
 };
 
@@ -118,13 +118,16 @@ async fn past_of(shop: &Arc<Shop>, id: &str, order: Option<&str>) -> Result<Opti
     let (asker, ids, order) = (shop.clone(), [id.to_owned()], order.map(str::to_owned));
     let asked = shop.cashier.threads.spawn(timeout(PATIENCE, async move {
         let network = asker.network();
-        let refunds = async {
-            match &order {
-                Some(order) => Listed::read(&asker, order).await,
-                None => Ok(Listed::default()),
-            }
+        let list = async || match &order {
+            Some(order) => Listed::read(&asker, order).await,
+            None => Ok(Listed::default()),
         };
-        let (mut uses, refunds) = tokio::try_join!(asker.wallet.uses_of(&network, &ids), refunds)?;
+        let (mut uses, mut refunds) =
+            tokio::try_join!(asker.wallet.uses_of(&network, &ids), list())?;
+        // A copy may have listed and paid it between the two reads.
+        if matches!(uses[0], KeyUse::Paid(_)) && refunds.amount_of(&ids[0]).is_none() {
+            refunds = list().await?;
+        }
         Ok::<_, wallet::Error>(Past { used: uses.remove(0), refunds })
     }));
     Ok(asked.await.or(Err(Error::Stopping))?.ok().and_then(Result::ok))
@@ -145,7 +148,12 @@ fn insert(
     let (first, is_settled) = match (&used, refunds.amount_of(id)) {
         (KeyUse::Closed(mark), _) => (Some(mark.amount), true),
         (_, Some(listed)) => (Some(listed), true),
-        (KeyUse::Paid(amount), None) => (Some(*amount), false),
+        (KeyUse::Paid(amount), None) => match order {
+            Some(order) if are_all_listed(shop, books, order)? => {
+                return Err(Error::Reused("Idempotency-Key"));
+            }
+            _ => (Some(*amount), false),
+        },
         (KeyUse::Free, None) => (None, false),
     };
     if first.zip(asked).is_some_and(|(first, asked)| first != asked) {

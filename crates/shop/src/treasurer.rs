@@ -3,11 +3,12 @@
 //! A program makes a transfer that has failed anew, under another key. Books from a backup may not know that
 //! it has failed, so the shop says `failed` only once the ledger will take no payment under its key.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use harbormint_protocol::{Amount, TrySum};
 use harbormint_wallet::{
-    self as wallet, Doubt, Failure, Kind, Mark, Payment, Progress, RedeemStep, Status, Wallet,
+    self as wallet, Doubt, Failure, Kind, Mark, Payment, Progress, Recipient, RedeemStep, Status,
+    Wallet,
 };
 use tokio::time::{sleep, timeout};
 use tracing::warn;
@@ -22,6 +23,7 @@ use crate::{
 
 /// Makes the pending refunds and payouts, oldest first. One that is held up is tried again after the others.
 pub async fn make_transfers(shop: Arc<Shop>) -> Result<(), Error> {
+    let mut held_up = BTreeSet::new();
     loop {
         let pending = shop.books.run(transfers::pending).await?;
         shop.metrics.pending_transfers.set(pending.len() as i64);
@@ -35,11 +37,17 @@ pub async fn make_transfers(shop: Arc<Shop>) -> Result<(), Error> {
                 biased;
                 // A round waits the reserve out only once. The mint's part of the others is still made.
                 () = until_at_reserve(&shop.wallet, &transfer.payment), if is_reserve_silent => continue,
+                ended = until_in_the_way(&shop, &transfer.payment, &held_up) => {
+                    ended?;
+                    is_reserve_silent = true;
+                    continue;
+                }
                 outcome = make(&shop, &transfer) => outcome,
             };
             let id = transfer.payment.label.key.clone();
             match outcome.and_then(|it| shop.keep_amendments().map(|()| it).map_err(text)) {
                 Ok(outcome) => {
+                    held_up.remove(&id);
                     shop.with_books(move |shop, books| transfers::end(shop, books, &id, outcome))
                         .await?;
                 }
@@ -47,6 +55,7 @@ pub async fn make_transfers(shop: Arc<Shop>) -> Result<(), Error> {
                     warn!(id, why, "a refund or payout is waiting");
                     is_reserve_silent |= is_at_reserve(&shop.wallet, &transfer.payment);
                     is_any_waiting = true;
+                    held_up.insert(id);
                 }
             }
         }
@@ -71,6 +80,25 @@ async fn until_at_reserve(wallet: &Wallet, payment: &Payment) {
     sleep(RETRY_DELAY).await;
 }
 
+/// Ends once `payment` waits for the reserve, and a refund that needs none waits for its first try.
+async fn until_in_the_way(
+    shop: &Shop,
+    payment: &Payment,
+    held_up: &BTreeSet<String>,
+) -> Result<(), Error> {
+    let may_pass = |Pending { payment, .. }: &Pending| {
+        !matches!(payment.to, Recipient::Reserve(_)) && !held_up.contains(&payment.label.key)
+    };
+    loop {
+        sleep(RETRY_DELAY).await;
+        if is_at_reserve(&shop.wallet, payment)
+            && shop.books.run(transfers::pending).await?.iter().any(may_pass)
+        {
+            return Ok(());
+        }
+    }
+}
+
 /// Follows the mint, notices a restore elsewhere, finishes what is pending, and merges notes so that a
 /// payout finds few.
 pub async fn keep_up(shop: Arc<Shop>) -> Result<(), Error> {
@@ -88,8 +116,12 @@ pub async fn keep_up(shop: Arc<Shop>) -> Result<(), Error> {
                 warn!("a restore of the shop's 12 words has moved its money to another device");
             }
             wallet.resume_incoming(network).await?;
-            // These may wait for the reserve, which says nothing about the mint.
-            if let Err(error) = wallet.resume_others(network).await {
+            // These may wait for the reserve, which says nothing about the mint. No refund is paid
+            // meanwhile, so they are left for later while a transfer is waiting for it.
+            let pending = shop.books.run(transfers::pending).await.unwrap_or_default();
+            if !pending.iter().any(|it| is_at_reserve(wallet, &it.payment))
+                && let Err(error) = wallet.resume_others(network).await
+            {
                 warn!(%error, "an operation of the wallet is waiting");
             }
             wallet.restock(network).await.map(|_| true)
@@ -146,15 +178,16 @@ async fn make(shop: &Arc<Shop>, transfer: &Pending) -> Result<Outcome, String> {
 
 async fn pay(shop: &Arc<Shop>, Pending { order, payment }: &Pending) -> Result<Progress, Error> {
     let (wallet, network) = (&shop.wallet, shop.network());
-    if let Some(order) = order
-        && wallet.paid_before(payment)?.is_none()
-    {
-        wallet.recall_payments(&network, &[&payment.label]).await?;
+    if let Some(order) = order {
         if wallet.paid_before(payment)?.is_none() {
-            refunds::list(shop, order, payment).await?;
+            wallet.recall_payments(&network, &[&payment.label]).await?;
+        }
+        match wallet.paid_before(payment)? {
+            None => refunds::list(shop, order, payment).await?,
+            Some(first) => refunds::check_order(shop, order, payment, first.number).await?,
         }
     }
-    Ok(wallet.pay_once(&network, payment).await?)
+    Ok(wallet.pay_at_most_once(&network, payment).await?)
 }
 
 /// Whether another try would end the same way. Any trouble that is not named here is taken to pass.

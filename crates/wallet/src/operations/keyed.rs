@@ -60,6 +60,14 @@ pub(crate) enum Purpose<'a> {
     Request(&'a PaymentRequest),
 }
 
+/// Who repeats a payment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Payer {
+    Member,
+    /// A server, whose files may go back in time.
+    Server,
+}
+
 impl Wallet {
     /// Makes `payment`, unless one with its key stands: then it carries that one on, and reports it.
     ///
@@ -70,7 +78,32 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         payment: &Payment,
     ) -> Result<Progress, Error> {
+        self.pay_as(Payer::Member, network, payment).await
+    }
+
+    /// [`Self::pay_once`] for a server, whose calls are repeated whenever its files have gone back.
+    ///
+    /// A payment that was taken back is done, with no token, and is not made anew. A redemption files a
+    /// pointer whenever it can afford one, since [`Self::is_behind`] sees no payment without.
+    pub async fn pay_at_most_once(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        payment: &Payment,
+    ) -> Result<Progress, Error> {
+        self.pay_as(Payer::Server, network, payment).await
+    }
+
+    async fn pay_as(
+        &self,
+        payer: Payer,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        payment: &Payment,
+    ) -> Result<Progress, Error> {
         let _turn = self.spending.lock().await;
+        let is_final = |it: &Operation| {
+            payer == Payer::Server
+                && matches!(it.status, Status::Returned(_) | Status::ReturnedElsewhere)
+        };
         let is_decided = |it: Operation| !matches!(it.status, Status::Returning(_));
         loop {
             if let Some(unconfirmed) = self.recall_payment(network, payment).await? {
@@ -87,7 +120,10 @@ impl Wallet {
                     }
                 }
                 Some(first) => self.carry(network, first).await,
-                None => self.pay_anew(network, payment).await?,
+                None => match self.store.labelled(&payment.label.key)?.filter(is_final) {
+                    Some(first) => Progress::Done(self.same_as(first, payment)?),
+                    None => self.pay_anew(payer, network, payment).await?,
+                },
             };
             // Otherwise another device was quicker, and the next round finds its payment.
             if !matches!(&progress, Progress::Failed(it, Failure::PaidBefore) if !it.stands()) {
@@ -115,7 +151,7 @@ impl Wallet {
     /// What [`Self::pay_once`] would pay the mint for a new payment.
     pub fn quote_once(&self, to: Recipient, amount: Amount) -> Result<Amount, Error> {
         match to {
-            Recipient::Reserve(to) => match self.quote_pointer(to, amount)? {
+            Recipient::Reserve(to) => match self.quote_pointer(Payer::Member, to, amount)? {
                 Some(fees) => Ok(fees),
                 None => self.notes_at_hand(amount).map(|_| Amount::ZERO),
             },
@@ -125,19 +161,18 @@ impl Wallet {
 
     /// The operation in the history that has made `payment`, or may yet. It is an error if another has its key.
     pub fn paid_before(&self, payment: &Payment) -> Result<Option<Operation>, Error> {
+        self.standing(&payment.label)?.map(|first| self.same_as(first, payment)).transpose()
+    }
+
+    /// Returns `first`, which has the key of `payment`, unless it is another payment.
+    fn same_as(&self, first: Operation, payment: &Payment) -> Result<Operation, Error> {
         let is_for = |to| {
             to == payment.to
                 || (to, payment.to)
                     == (self.standing_account(), Recipient::Reserve(Destination::Own))
         };
-        match self.standing(&payment.label)? {
-            Some(first)
-                if first.amount != payment.amount || !first.recipient().is_some_and(is_for) =>
-            {
-                Err(Error::KeyReused(payment.label.key.clone()))
-            }
-            first => Ok(first),
-        }
+        let is_same = first.amount == payment.amount && first.recipient().is_some_and(is_for);
+        if is_same { Ok(first) } else { Err(Error::KeyReused(payment.label.key.clone())) }
     }
 
     /// Whether the history has a payment with this key that stands, or shows that another device has made one.
@@ -156,6 +191,7 @@ impl Wallet {
 
     async fn pay_anew(
         &self,
+        payer: Payer,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         payment: &Payment,
     ) -> Result<Progress, Error> {
@@ -165,7 +201,7 @@ impl Wallet {
         let (cost, key) = (self.cost_of(payment)?, self.free_key(&label.key)?);
         self.quote_once(to, amount)?;
         let renewed = match to {
-            Recipient::Reserve(to) if self.quote_pointer(to, amount)?.is_none() => None,
+            Recipient::Reserve(to) if self.quote_pointer(payer, to, amount)?.is_none() => None,
             _ => self.renewed_notes(network, cost, Some(Pointer::to_tag(key.tag))).await?,
         };
         let notes = match (renewed, to) {
@@ -212,8 +248,14 @@ impl Wallet {
     }
 
     /// The fees for the change that points to a redemption, unless it is impossible or a waste of fees.
-    fn quote_pointer(&self, to: Destination, amount: Amount) -> Result<Option<Amount>, Error> {
-        let is_waste = to != Destination::Own
+    fn quote_pointer(
+        &self,
+        payer: Payer,
+        to: Destination,
+        amount: Amount,
+    ) -> Result<Option<Amount>, Error> {
+        let is_waste = payer == Payer::Member
+            && to != Destination::Own
             && self.fee() != NoteFee::default()
             && self.notes_at_hand(amount).is_ok();
         if is_waste { Ok(None) } else { self.rehearse_reissue(amount) }

@@ -29,14 +29,17 @@ impl Wallet {
     }
 
     /// Whether these files are an image that another device has gone on from: it has used one of the tags
-    /// that come next. Unlike [`Self::look_for_copy`] it changes nothing, and asks even if the wallet is empty.
+    /// that come next, or a restore has taken it to another series. Unlike [`Self::look_for_copy`] it
+    /// changes nothing, and asks even if the wallet is empty.
     pub async fn is_behind(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<bool, Error> {
         let next = self.store.count(|counters| counters.next)?;
         let tags = Vec::from_iter((next..next + TAGS_AHEAD).map(|it| Tag::of(&self.keys.tag(it))));
-        Ok(network.find(&tags, None).await?.iter().any(Option::is_some))
+        let (records, is_overtaken) =
+            tokio::try_join!(network.find(&tags, None), self.has_unread_notice(network))?;
+        Ok(is_overtaken || records.iter().any(Option::is_some))
     }
 
     /// Writes a [restore](Self::restore) down, for [`Self::resume`] to carry out. No other call may be under way.

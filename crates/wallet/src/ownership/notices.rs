@@ -106,6 +106,26 @@ impl Wallet {
         })
     }
 
+    /// Whether another device has filed a notice since the last reading. It changes nothing, and names no note.
+    pub(crate) async fn has_unread_notice(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<bool, Error> {
+        // An earlier release may not have written down which notices are this device's.
+        if matches!(self.store.ownership()?.state, OwnershipState::Unverified(_)) {
+            return Ok(false);
+        }
+        let (read, in_flight) = (self.store.notices_read()?, self.notices_in_flight()?);
+        let (ours, ..) =
+            network.notices(read, false, |id, mac| self.keys.notice(id) == mac).await?;
+        for (_, id) in ours {
+            if !in_flight.contains(&id) && !self.store.is_own_notice(id)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn notices_in_flight(&self) -> Result<BTreeSet<NoticeId>, Error> {
         Ok((self.pending()?.iter().flat_map(|op| &op.in_flight))
             .map(|sent| sent.request.terms.tag.notice_id())

@@ -2,6 +2,7 @@
 
 mod books;
 pub mod copies;
+mod going_back;
 mod open_bugs;
 mod restores;
 mod seeded_day;

@@ -100,13 +100,13 @@ impl Business {
         assert!(adds_up.is_ok(), "{file}{}", self.get("balance"));
     }
 
-    fn stop_mint(&mut self) {
+    pub fn stop_mint(&mut self) {
         let guardians = self.local.guardians();
         guardians.clone().for_each(|it| self.local.pause(it).unwrap());
         guardians.for_each(|it| self.local.wait_until_paused(it).unwrap());
     }
 
-    fn resume_mint(&mut self) {
+    pub fn resume_mint(&mut self) {
         self.local.guardians().for_each(|it| self.local.resume(it).unwrap());
     }
 }
@@ -223,6 +223,7 @@ fn refunds_that_the_books_have_lost_still_count_against_their_order() {
 
     // Until the mint answers, the shop can only take a new one down.
     it.put_back(false);
+    it.get("balance");
     it.stop_mint();
     let new = json!({ "amount": 1, "to": it.to });
     assert_eq!(

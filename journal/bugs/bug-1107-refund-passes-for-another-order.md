@@ -1,0 +1,17 @@
+# Bug 1107: after a restore, one order's refund passes for another's
+
+**Mended** for orders that have an `id` or an `Idempotency-Key` and were made by this release. A separate test of the shop found it.
+
+A program used one key for the refunds of two orders, and the second call got error 753. After a backup was put back, that call was `done` with nothing paid, and the first call's repeat got 753.
+
+## The cause
+
+A key that had paid and was not listed under the order was taken for a refund of release 0.5, which listed none.
+
+## The fix
+
+Release 0.5 made no order whose tag follows from its id. Each paid refund of such an order is therefore listed, and a key that has paid and is not listed there is error 753. The treasurer checks the same for a call that was taken down while the mint was silent. Only a key that has paid costs another read.
+
+For any other order the ledger does not tell which order a key has refunded, so the reused key still passes there. That has no test.
+
+The test is `one_orders_refund_does_not_pass_for_anothers_after_a_restore`.
