@@ -4,6 +4,9 @@
 //! earned it. If a few members could spend all that on forgeries or reads, the rest would starve. So
 //! the gateway shares it out by the [same rule](harbormint_transport::fair) as a guardian does.
 
+#[cfg(test)]
+mod crowds;
+
 use std::{
     net::{IpAddr, SocketAddr},
     num::NonZeroUsize,

@@ -1,10 +1,21 @@
 //! How long a wallet stays away from a mint that has turned it away.
 
-use std::{cell::Cell, time::Duration};
+use std::{
+    cell::Cell,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
+use futures::FutureExt;
 use harbormint_client::Error;
 use harbormint_wallet::{Party, Routes};
-use tokio::time::Instant;
+use tokio::{
+    runtime::Builder,
+    time::{Instant, sleep},
+};
 
 /// What a gateway asks for late in a burst.
 const HINT: Duration = Duration::from_secs(10);
@@ -24,4 +35,23 @@ async fn one_who_was_turned_away_twice_is_served_soon_after_the_burst() {
     let routes = Routes::new(Party::Mint, vec![()]);
     let waited = routes.ask(Duration::from_secs(30), mint).await.unwrap();
     assert!(waited < RECOVERY, "it pauses for {waited:?} although there is room");
+}
+
+/// All four gateways are behind: each answers a probe after 1 s, and a request after 10 s.
+#[test]
+fn a_wallet_does_not_multiply_its_calls_to_gateways_that_are_behind() {
+    let calls = Arc::new(AtomicU32::new(0));
+    async fn call(calls: &AtomicU32, seconds: u64) {
+        calls.fetch_add(1, Relaxed);
+        sleep(Duration::from_secs(seconds)).await;
+    }
+    let routes = Routes::new(Party::Mint, vec![calls.clone(); 4])
+        .with_probe(|calls| call(calls, 1).map(|()| true).boxed());
+    let runtime = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+    runtime.block_on(routes.ask(Duration::from_secs(30), |calls| call(calls, 10).map(Ok))).unwrap();
+
+    // That is room for a second gateway, and for one probe.
+    harbormint_known_bug::fails(1302, "calls for one request", || {
+        assert!(calls.load(Relaxed) <= 3, "{calls:?} calls for one request");
+    });
 }

@@ -4,6 +4,9 @@
 //! receipt. Guardians start on folders of the other branch, of any length, which they may have
 //! jumped to by checkpoint. So they have none of its earlier blocks, only its keys.
 
+#[cfg(test)]
+mod old_forks;
+
 use harbormint_recovery::{
     folder::Folder,
     freshness::{Fit, Observations, Peer, RecordedTip, RecordedTips, RunFile, Sighting},

@@ -1,5 +1,7 @@
 //! Guardians are replaced, by the steps in the guide, while members go on paying.
 
+mod moves;
+
 use std::{
     io::{BufRead, BufReader},
     os::unix::fs::PermissionsExt,

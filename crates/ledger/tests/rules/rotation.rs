@@ -201,3 +201,17 @@ fn a_mint_grows_to_the_largest_size_and_never_so_far_that_it_cannot_replace_a_gu
     });
     assert_eq!(sizes, [GUARDIANS_MAX, GUARDIANS_MAX, 16]);
 }
+
+#[test]
+fn the_largest_mint_can_remove_a_guardian_after_three_rotations() {
+    let (mut room, keys) = (Room::default(), Room::keys_of(GUARDIANS_MAX));
+    let removal = || Change::ChangeRoster(Box::new(Seating::Remove(GuardianId(0))), ANY_TERMS);
+    assert_eq!(room.grow(0), GUARDIANS_MAX);
+    assert!(room.fits(removal()));
+    for _ in 0..3 {
+        assert!(room.fits(Change::RotateKeys(ANY_TERMS)));
+        room.push(Change::AnnounceKeyset(keys.clone(), NoteFee::default()));
+        room.push(Change::ActivateKeyset(keys.id()));
+    }
+    harbormint_known_bug::fails(1306, "no room", || assert!(room.fits(removal()), "no room"));
+}

@@ -63,6 +63,14 @@ fn a_censor_that_keeps_its_term_has_no_batch_take_a_second_and_a_half() {
     }
 }
 
+#[test]
+fn a_censor_that_keeps_its_term_has_no_batch_take_a_second() {
+    let slowest = [1000, 1100, 1200].map(|pause| hold_back(&[4], &[pause], 0));
+    harbormint_known_bug::fails(1319, "it is held for", || {
+        assert!(slowest.iter().all(|it| *it < Some(ms(1000))), "it is held for {slowest:?}");
+    });
+}
+
 /// It makes up for each long pause with a spell of good service.
 #[test]
 fn a_dawdler_that_keeps_its_term_has_no_batch_take_a_second() {

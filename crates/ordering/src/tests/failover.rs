@@ -163,6 +163,18 @@ fn a_needed_disk_that_turns_slow_stalls_the_mint_for_under_a_second() {
 }
 
 #[test]
+fn a_needed_disk_that_turns_slow_costs_no_more_than_a_dead_leader() {
+    with_two_down(async |world| {
+        world.nodes[5].disk.slow_down(ms(50));
+        world.nodes[5].disk.slow_down_folders(ms(50));
+        let stall = longest_stall(world, &[0, 1, 2, 6], 6000).await;
+        harbormint_known_bug::fails(1317, "it stalls for", || {
+            assert!(stall < ms(450), "it stalls for {stall:?}");
+        });
+    });
+}
+
+#[test]
 fn a_leader_with_a_slow_disk_is_replaced_and_then_slows_nobody() {
     for fsync in [20, 50, 200] {
         simulate(0, 7, async |world| {

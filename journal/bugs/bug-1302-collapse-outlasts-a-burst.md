@@ -1,0 +1,21 @@
+# Bug 1302: gateways stay collapsed after a burst or a power cut
+
+**Open.** The benchmark `overload.toml` first showed it. Separate tests of `8c260d9b` repeated it at full size, and found its cause on one machine. No answer was wrong.
+
+**How it shows.** Seven guardians and four gateways had 8 cores each. Each workload ran once.
+
+| workload | what happened |
+|---|---|
+| [`long_overload.toml`](../../workloads/long_overload.toml), at nine tenths of its rates | A gateway accepted 3,400 a second before the burst, and 500 to 1,300 from 20 to 65 s after it. A guardian was 60% idle. |
+| [`power_cut_at_peak.toml`](../../workloads/power_cut_at_peak.toml) | After the cuts the mint served 5,500 of 12,000 a second, until the load ended. |
+| [`outage.toml`](../../workloads/outage.toml) | It recovered, after 27 s. |
+
+**The cause** is a queue that the throttle cannot see, and that retries keep full.
+
+1. A gateway that is behind does not refuse. It reads more slowly, as in [bug 1300](bug-1300-crowd-stops-a-gateway.md), and calls wait in the sockets.
+2. A wallet backs off only after "try later". After 2 s of silence it asks the next gateway as well, and probes two. With four gateways, one request becomes four `/submit` and up to six `/ready`.
+3. A call that its member has given up is still sent and paid for. After 20 of those in one read, `h2` closes the connection, and up to 1,024 sound calls break with it.
+
+**What was tried,** with four gateways of a fifth of a core. Allowing any number of cancelled calls did not end the collapse, nor did holding back those that were given up. One gateway alone, at a quarter of the rate, recovered within 60 s.
+
+**The tests.** Two are expected to fail, for the second and third steps. wallet: `a_wallet_does_not_multiply_its_calls_to_gateways_that_are_behind`. transport: `calls_that_were_given_up_do_not_break_the_others_on_their_connection`. Only the workloads show the whole collapse.

@@ -1,0 +1,11 @@
+# Bug 1317: a sudden load, a slow disk or a silent gateway costs seconds
+
+**Open.** The benchmarks and the simulations found these three. Each passes unaided.
+
+| when | what it costs | why |
+|---|---|---|
+| the load steps from idle to nearly the highest rate | a p99 of 1.5 to 1.7 s, [for two seconds](../ordering-while-verifying.md) | We guess that the first batches are proposed on an idle mint's estimate. |
+| a disk that every quorum needs turns slow | a stall of up to a second | Timeouts must first grow to what that disk needs. |
+| the only gateway falls silent | 2 s for a payment or a `balance`, and 10 s once for `pay-many` and a shop | [A probe](../a-vanished-gateway.md) needs a second gateway to compare with, and the last two send none. |
+
+**The test.** ordering: `a_needed_disk_that_turns_slow_costs_no_more_than_a_dead_leader` is expected to fail. The other two have no test, and no workload measures them.
