@@ -1,6 +1,6 @@
 // Finding the line of the history that a screen is about.
 
-import { useEffect, useState } from "preact/hooks";
+import { useLayoutEffect } from "preact/hooks";
 import type { Operation } from "../core/index.ts";
 import type { Props } from "./app.tsx";
 import { go, mayBeDone, useLoaded, type Task } from "./hooks.ts";
@@ -29,26 +29,50 @@ export function useLine({ wallet, operations }: Props, number: number): Found | 
   return near && isWhole(near) ? near : far;
 }
 
+const BEGUN = "harbormint-begun";
+
+/** What the member has begun on a form, until they go on from its outcome. */
+let begun: { form: string; since: number } | undefined;
+
+// A reload can overtake the step from a form to its outcome, and then drops the history entry's state.
+// So the tab's storage has it from the press to that step, and again while the page is reloaded.
+try {
+  begun = JSON.parse(sessionStorage.getItem(BEGUN) ?? "null") ?? undefined;
+  addEventListener("pagehide", () => setBegun(begun));
+  addEventListener("hashchange", () => {
+    sessionStorage.removeItem(BEGUN);
+    if (!location.hash.startsWith("#history/")) begun = undefined;
+  });
+} catch (error) {
+  // The browser allows the site no storage, and the screens will say so.
+  console.warn(error);
+}
+
 /**
  * For a screen that begins an operation of these kinds, and then shows it. After a reload in between it is
  * shown all the same, since an empty form would have the member do it again.
  */
 export function useFollowing(operations: Operation[], kinds: Operation["kind"][]) {
-  const [since] = useState(() => history.state?.since as number | undefined);
-  useEffect(() => {
-    if (since === undefined) return;
-    history.replaceState(null, "");
-    const begun = operations.find(({ kind, number }) => number >= since && kinds.includes(kind));
-    if (begun) go(`history/${begun.number}`, "replace");
+  useLayoutEffect(() => {
+    if (begun?.form !== location.hash) return;
+    const { since } = begun;
+    const line = operations.find(({ kind, number }) => number >= since && kinds.includes(kind));
+    if (line) go(`history/${line.number}`, "replace");
   }, []);
   return async (task: Task, begin: () => Promise<Operation>): Promise<void> => {
-    history.replaceState({ since: nextNumber(operations) }, "");
+    setBegun({ form: location.hash, since: nextNumber(operations) });
     const { number } = await begin().catch((error: unknown) => {
-      if (!mayBeDone(error)) history.replaceState(null, "");
+      if (!mayBeDone(error)) setBegun(undefined);
       throw error;
     });
     task.go(`history/${number}`, "replace");
   };
+}
+
+function setBegun(now: typeof begun): void {
+  begun = now;
+  if (begun) sessionStorage.setItem(BEGUN, JSON.stringify(begun));
+  else sessionStorage.removeItem(BEGUN);
 }
 
 export function nextNumber(operations: Operation[]): number {

@@ -114,19 +114,29 @@ impl Restoration {
         Ok(Self { book, draft, folder: folder.into(), commits })
     }
 
-    /// The default witness: the first mint that had an account, with the amendments in the backup.
-    pub fn first_mint(&self) -> io::Result<Option<Federation>> {
+    /// The `named` mint, or else the first that had an account, with the amendments in the backup.
+    pub fn witness(&self, named: Option<Federation>) -> io::Result<Option<Federation>> {
         // The book's own has entered the backup's era, and would follow no later change of guardians.
         let first = self.book.tables.mints().map_err(io::Error::other)?.into_iter().next();
-        Ok(first.inspect(|first| {
-            let known = self.book.federations().filter(|it| it.id() == first.id());
-            known.for_each(|it| first.follow(&it.amendments().0));
+        Ok(named.or(first).inspect(|witness| {
+            let known = self.book.federations().filter(|it| it.id() == witness.id());
+            known.for_each(|it| witness.follow(&it.amendments().0));
         }))
     }
 
     /// Adds all later entries that the guardians of `witness` have in their mirror.
     pub async fn catch_up(&mut self, witness: &Federation) -> io::Result<Heard> {
-        replay::catch_up(&self.book.tables.0, &self.book.identity, witness).await
+        replay::catch_up(&self.book.tables.0, &self.book.identity, witness, true).await
+    }
+
+    /// The mints that have accounts so far. Any may have become the witness since the backup.
+    pub fn mints(&self) -> io::Result<Vec<Federation>> {
+        self.book.tables.mints().map_err(io::Error::other)
+    }
+
+    /// [`Self::catch_up`] for a mint that may not be the witness, so its guardians can only add lines.
+    pub async fn add_later(&mut self, mint: &Federation) -> io::Result<Heard> {
+        replay::catch_up(&self.book.tables.0, &self.book.identity, mint, false).await
     }
 
     /// Checks the database and puts it in place. Returns its journal's length.

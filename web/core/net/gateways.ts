@@ -11,10 +11,10 @@ import {
   SURVEY_TIMEOUT_MS,
 } from "../limits.ts";
 import {
-  agreedHead,
   amendmentId,
   extend,
   HeadReports,
+  type HeadAnswers,
   Link,
   verifyLink,
 } from "../protocol/amendments.ts";
@@ -29,7 +29,7 @@ import { ask, utf8, type Call, type Connection, type Fetch } from "./http.ts";
 import { checkUrl } from "./routes.ts";
 
 /** Turns blind signatures into notes, or throws. A gateway that sends bad ones is passed over. */
-type Open<Notes> = (blindSignatures: Hex[]) => Promise<Notes>;
+export type Open<Notes> = (blindSignatures: Hex[]) => Promise<Notes>;
 
 export interface Accepted<Notes> {
   receipt: Receipt;
@@ -157,7 +157,7 @@ export class Gateways {
   }
 
   /** The guardians' fresh word on their last amendment, if the gateway lacks the wallet's last. */
-  async rivalHead(): Promise<Hex | undefined> {
+  async rivalHeads(): Promise<HeadAnswers | undefined> {
     const { mint, urls } = this;
     const patienceMs = Math.min(this.connection.patienceMs, SURVEY_TIMEOUT_MS);
     const [connection, last] = [{ ...this.connection, patienceMs }, mint.chain.at(-1)];
@@ -171,7 +171,7 @@ export class Gateways {
     const nonce = random32();
     return ask(connection, urls, {
       path: `/head/${nonce}`,
-      verify: (bytes) => agreedHead(mint, nonce, decode(HeadReports, bytes)),
+      verify: (bytes) => ({ nonce, reports: decode(HeadReports, bytes) }),
     });
   }
 
@@ -356,7 +356,7 @@ function attestation({ transfer }: Deposit) {
   return { path: "/attest-deposit", body: bytes32.write(transfer) };
 }
 
-function pagesOf(keys: Hex[], size: number): Hex[][] {
+export function pagesOf(keys: Hex[], size: number): Hex[][] {
   const length = Math.ceil(keys.length / size);
   return Array.from({ length }, (_, page) => keys.slice(page * size, (page + 1) * size));
 }

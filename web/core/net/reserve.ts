@@ -61,13 +61,13 @@ export const Paid = struct({ mint: bytes32, requests: list(bytes32) });
 const line = where(string, (text) => !/\p{Cc}/u.test(text));
 const BankAccount = struct({ iban: line, name: line });
 export type BankAccount = Value<typeof BankAccount>;
-const Enrolment = struct({
+export const Enrolment = struct({
   reserve: bytes32,
   member: bytes32,
   nonce: bytes32,
   payee: option(struct({ iban: string, name: string })),
 });
-const Enrolled = struct({
+export const Enrolled = struct({
   enrolment: bytes32,
   reference: line,
   counter: bytes32,
@@ -76,6 +76,8 @@ const Enrolled = struct({
   cash_out: option(struct({ account: bytes32, payee: BankAccount })),
   objection: option(line),
 });
+
+const Recall = struct({ reserve: bytes32, member: bytes32, nonce: bytes32 });
 
 /** Why a transfer is refused for ever. */
 export interface Refusal {
@@ -149,6 +151,17 @@ export class Reserve {
     const digest = hash("reserve/enrolment", Enrolment.write(statement));
     const body = JSON.stringify({ statement, signature: sign(secret, digest) });
     return this.#ask("/members", "enrolled", Enrolled, (it) => it.enrolment === digest, body);
+  }
+
+  /** Asks for the cash that waits at the counter to go back to the account with this `secret`. Only a balance proves it. */
+  recallCash(secret: Hex): Promise<void> {
+    const statement = {
+      reserve: this.reserve.identity,
+      member: publicKey(secret),
+      nonce: random32(),
+    };
+    const signature = sign(secret, hash("reserve/cash-recall", Recall.write(statement)));
+    return this.#call("/members/cash-recalls", JSON.stringify({ statement, signature }), () => {});
   }
 
   terms(): Promise<Terms> {

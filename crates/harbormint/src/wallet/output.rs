@@ -28,6 +28,8 @@ pub struct News {
     pub note_fee: NoteFee,
     /// It may have delivered tokens to shops.
     pub is_check: bool,
+    /// It has a key, and has not learnt that this has paid nothing.
+    pub is_key_in_doubt: bool,
     pub has_proxy: bool,
     pub has_gateways: bool,
     pub went_direct: bool,
@@ -60,6 +62,13 @@ impl News {
 /// Prints a command's outcome, with its `news`.
 pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> ExitCode {
     let mut report = outcome.unwrap_or_else(|error| match error {
+        _ if news.is_key_in_doubt && !is_about_input(&error) => Report {
+            ending: Ending::Unfinished,
+            ..report::error(&error).adding(
+                "A payment with this key may have been made. Run the same command again: it pays \
+                 nobody twice.",
+            )
+        },
         Error::NoAnswer { .. } | Error::Stopped if !news.is_check => {
             report::error(&error).adding("This command has paid nothing. You can run it again.")
         }
@@ -102,12 +111,14 @@ pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> Exit
         let (notice, successor) = (&**notice, successor.as_deref());
         report.json["winding_down"] = json!({ "notice": notice, "successor": successor });
         let next = successor.map(|invite| format!(
-            "\nThey recommend the mint {invite}\nTo move there, join it in another --folder, and give \
+            "\nThey recommend the mint {invite}\nIf it has this reserve, join it in another --folder, and give \
              the address that this prints to `redeem AMOUNT --to ADDRESS` here. `transfer all --to \
-             ADDRESS` moves what you have redeemed already. Then `deposit` it there."
+             ADDRESS` moves what you have redeemed already. Then `deposit` it there. If not, use `cash-out`."
         ));
         report = report.adding(&format!(
-            "This mint is winding down, so redeem your money. Its operators say: \"{notice}\"{}",
+            "This mint is winding down, so redeem your money. Its operators say: \"{notice}\"{}\n\
+             Once it is off, your words find only the first address that `account` lists. \
+             `transfer all --to` that address moves the rest there.",
             next.unwrap_or_default()
         ));
     }
@@ -133,6 +144,19 @@ pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> Exit
         Ending::Success if printed.is_ok() || deed.is_some() => ExitCode::SUCCESS,
         Ending::Success | Ending::Failure => ExitCode::FAILURE,
     }
+}
+
+/// Whether no run of the same command line can have paid.
+fn is_about_input(error: &Error) -> bool {
+    matches!(
+        error,
+        Error::Text(_)
+            | Error::BadAmount
+            | Error::UnclearAmount(_)
+            | Error::BadLabel
+            | Error::KeyReused(_)
+            | Error::CashOut(_)
+    )
 }
 
 /// Writes a line for people, on standard error.

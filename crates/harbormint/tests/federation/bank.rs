@@ -367,13 +367,15 @@ fn a_member_pays_in_and_cashes_out_with_no_help_from_the_keeper() {
         let office @ Office { shell, .. } = &Office::open(local);
         shell.wallet("bo", &format!("join {}", invite(local))).unwrap();
         let mut waiting = shell.command("wallet --folder bo --json deposit 50 --wait");
-        let mut waiting = waiting.stdout(Stdio::piped()).spawn().unwrap();
-        let mut lines = BufReader::new(waiting.stdout.take().unwrap()).lines();
+        let mut waiting = waiting.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(waiting.stderr.take().unwrap()).lines();
         let shown: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
         assert_eq!(shown["bank"]["iban"], "DE02 1203 0000 0000 2020 51");
         assert!(shown["payment_code"].as_str().unwrap().contains("EUR50.00"));
         office.statement(&credit("50.00", "A", shown["reference"].as_str().unwrap()));
-        assert!(waiting.wait().unwrap().success());
+        let output = waiting.wait_with_output().unwrap();
+        let deposited: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert!(output.status.success() && deposited["operation"]["amount"] == 5000);
 
         let cash_out = |rest: &str| shell.wallet("bo", &format!("cash-out {rest}"));
         assert_eq!(cash_out("30 --to DE89370400440532013001 --name Bo"), Err(739));
@@ -483,7 +485,7 @@ fn the_reserves_statement_has_a_row_for_every_cent_and_fee() {
 
 #[test]
 fn a_tellers_entries_count_once_and_stay_within_the_limit_and_the_members_consent() {
-    with_charter(4, euros, async |local, _| {
+    with_charter(4, euros, async |local, member| {
         let (office, url) = (&Office::open(local), format!("{}/teller", local.url(Node::Reserve)));
         let key = office.keeper("teller add Kiosk --limit 60.00").trim().to_owned();
         let enter = |key: &str, direction: &str, amount: &str, receipt: &str| {
@@ -516,6 +518,7 @@ fn a_tellers_entries_count_once_and_stay_within_the_limit_and_the_members_consen
         assert!(office.keeper("teller remove Kiosk").contains("holds 60.00 EUR more"));
         assert!(enter(&key, "credit", "50", "a").contains("key does not work"));
         restore(local, "old");
+        adopt_the_journal(local, &member).await;
         assert!(enter(&key, "credit", "50", "a").contains("key does not work"));
     });
 }
@@ -527,7 +530,8 @@ fn a_restored_reserve_exports_no_payout_again() {
         office.keeper(&format!("credit {} 30.00", office.cash_out));
         back_up(local, "old");
         office.export("monday");
-        until_all(local, |it| it.pin.head.length == 2);
+        let length = member.reserve.status().await.unwrap().length;
+        until_all(local, |it| it.pin.head.length == length);
 
         restore(local, "old");
         adopt_the_journal(local, &member).await;

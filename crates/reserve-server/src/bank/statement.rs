@@ -84,6 +84,10 @@ impl Book {
         let (kind, name): (String, String) = cause.unwrap_or_default();
         let is_holding = Holding::of(account).is_some();
         Ok(match (kind.as_str(), direction) {
+            ("entry" | "settled", Direction::Debit) if !is_holding => {
+                ("reversed by the bank", format!("item {name}"))
+            }
+            ("released", _) => ("cash-out given back", String::new()),
             ("entry", _) => {
                 let query = "SELECT concat_ws(', from ', 'booked ' || date, nullif(sighting ->> 'iban', ''))
                              FROM bank_sightings WHERE item = ?";
@@ -100,6 +104,7 @@ impl Book {
                 )
             }
             ("cancelled", _) => ("payout cancelled", name),
+            ("recalled", _) => ("cash taken back from the counter", String::new()),
             (_, Direction::Credit) => ("credit by hand", name),
             // A fee has the id of the transfer on the next line.
             _ if self.tables.number(reference.0)? == Some(number + 1) => ("transfer fee", name),

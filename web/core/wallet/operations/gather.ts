@@ -29,6 +29,8 @@ export interface Need {
   freshFrom?: number;
   /** A change must first point a restore to the payment's tag. */
   needsPointer?: boolean;
+  /** An earlier try has made that change. */
+  hasPointer?: boolean;
   countMax: number;
 }
 
@@ -46,17 +48,19 @@ export function needsOf(
   amount: bigint,
   purse: Purse,
   { mint, store }: Pick<Context, "mint" | "store">,
+  preparedFrom?: number,
 ): { best: Need; least: Need } {
   const [{ isKeysetClosed }, fee] = [purse, mint.noteFee];
   const exact = { amount, isExact: true };
   const lock = { ...exact, amount: price(amount, fee), countMax: INPUT_NOTES_MAX };
-  const pointed = { ...lock, freshFrom: nextNumber(purse), needsPointer: true };
+  const [first, hasPointer] = [preparedFrom ?? nextNumber(purse), preparedFrom !== undefined];
+  const pointed = { ...lock, freshFrom: first, needsPointer: true, hasPointer };
   switch (kind) {
     case "send":
     case "delivery": {
       const least = { ...exact, countMax: kind === "send" ? TOKEN_NOTES_MAX : DELIVERED_NOTES_MAX };
       if (isKeysetClosed) return { best: least, least };
-      const freshFrom = store.isNeverCopied ? undefined : nextNumber(purse);
+      const freshFrom = store.isNeverCopied ? undefined : first;
       return { best: { ...least, isShort: true, freshFrom }, least };
     }
     case "lock":
@@ -142,9 +146,15 @@ export function afterChange(held: Coin[], need: Need, fee: bigint): Coin[] | und
   for (let round = 1; !choose(held, need); round++) {
     const plan = nextPlan(held, need, fee);
     if (!plan || (fee > 0n && round >= CHANGE_ROUNDS_MAX - 1)) return undefined;
+    if (shrinksPile(plan.inputs.length, plan.outputs.length)) round--;
     held = afterPlan(held, plan);
   }
   return held;
+}
+
+/** Such a merge counts for no limit of rounds. A pile takes as many as it is large, and each leaves it smaller. */
+export function shrinksPile(inputs: number, outputs: number): boolean {
+  return inputs === INPUT_NOTES_MAX && outputs < inputs / 2;
 }
 
 function afterPlan(held: Coin[], { inputs, outputs }: Plan<Coin>): Coin[] {
