@@ -1,5 +1,7 @@
 //! A mint that has changed its guardians recovers, and is audited, as a new one is.
 
+mod lost_state;
+
 use std::net::TcpListener;
 
 use axum::{

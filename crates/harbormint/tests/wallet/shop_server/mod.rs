@@ -2,6 +2,7 @@
 
 mod books;
 pub mod copies;
+mod idle_image;
 mod open_bugs;
 mod restores;
 mod seeded_day;
