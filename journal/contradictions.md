@@ -2,7 +2,7 @@
 
 A separate review read the documents and `--help` of `c2d3a44`, and found 26 places where one contradicts another. We held each against the present pages, by reading.
 
-Where the program falls short of a promise, the promise stays, and the page points to the [known issue](../docs/known-issues.md). Those rows say **Open**.
+Where the program falls short of a promise, the promise stays, and the page points to the [known issue](../README.md#known-issues). Those rows say **Open**.
 
 | # | they disagreed on | how it stands |
 |---|---|---|

@@ -16,7 +16,7 @@ All came from reading. The drawn runs found no fault of their own.
 | A shop that holds nothing can strand a token. | [Bug 890](bugs/bug-890-empty-shop-strands-a-token.md), since mended. |
 | A payee that reuses an address gets the same root from a payer each time. | [Bug 899](bugs/bug-899-one-address-one-root.md), since mended. |
 
-A token that is partly spent claims no tag. Its payee keeps the rest and is told so, and the payer's other device can still pay that request in full. We read this, and did not try it.
+A token that is partly spent claims no tag. Its payee keeps the rest and is told so, and the payer's other device can still pay that request in full. We read this, and did not try it. A separate test later did, on `8c260d9b`, and it did not happen: the second payment got error 731.
 
 The salt's mark shows only that a shop takes cheques. Stamps, pointers and pages show nothing without the words. A restore shows the guardians which shops' orders the member has paid, and [the documents](../docs/payments.md#what-it-shows) now say so.
 

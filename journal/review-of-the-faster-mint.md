@@ -9,7 +9,7 @@ but for the web wallet, which it drove in Chromium and in Node. All ran on one 3
 |---|---|---|
 | 1 | **The web wallet paid one request again and again.** A shop took the token, or one note of it, and then refused it. Three calls of `pay` cost 3,806 for a request of 1,250. | Mended, and checked again. |
 | 2 | **Anyone could pass for a worker,** and so get the key shares, if the list held a key of small order, such as a placeholder of 64 zeros. | Mended, and checked again. `--gateway-keys` was not tried. |
-| 3 | A script's `check` on a copy emptied the original, if that had been renamed. | Changed, and not tried again. It still restores a copy at the original's own path, and one of `977a911`. |
+| 3 | A script's `check` on a copy emptied the original, if that had been renamed. | Changed, and not tried again. It still restores a copy at the original's own path, and one of `977a911`. (On `8c260d9b`, a `check` at that path got error 727.) |
 | 4 | A withdrawal could get a lower number than an approval that only a cheat had kept. This was read, and not run. | Mended. |
 | 5 | **A guardian's start waits until the whole file system is flushed,** with other programs' files. Beside compilers that took 14 s, again and again. `kill_all` then had a gap of 25 s, against 1.7 s on the same disk at rest and 1.2 s in memory. | Open. The log says so. Give the data folder a file system of its own. |
 | 6 | A browser's copy that has learnt of spent notes does not say that the original's change is missing until a restore. It showed 3,236 of 3,644. | Open. No money is lost. |

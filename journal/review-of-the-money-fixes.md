@@ -8,7 +8,7 @@ The reviewer wrote none of that code. The machine was shared, at a load of 15 to
 | find | how | outcome |
 |---|---|---|
 | **A request was paid twice across the upgrade.** A phone of `1de76c81` is restored onto a second, which pays in person. The first has not read that notice, is upgraded, gets money, and pays again. The old release said 727. | real processes of both releases | Mended in both wallets. The earlier fix remembered only what a wallet knew at its upgrade. An upgraded wallet now refuses whenever it meets another device, until its first restore. |
-| A token with a key was taken back, and a restored wallet called that key paid. | real processes | [Mended](bugs/bug-892-restore-forgets-keys.md) for a device that restores after the take-back. An image, or a wallet after the web wallet's restore, still says so. |
+| A token with a key was taken back, and a restored wallet called that key paid. | real processes | [Mended](bugs/bug-892-restore-forgets-keys.md) for a device that restores after the take-back. An image, or a wallet after the web wallet's restore, still said so, until [return tags](return-tags.md) mended that. |
 | Both devices in a race for a key said that they had made the payment. The money left once. | real processes, in 15 of 24 races | Mended: `of_two_devices_that_race_for_a_key_one_says_that_it_has_paid`. |
 | A payroll that had begun exited with 1, and listed no row, if the mint was silent at its start. | the probe's `wages_amid_kills` | Mended: `a_payroll_that_has_begun_says_so_while_the_mint_is_silent`. It came with the search for other devices' payments. |
 

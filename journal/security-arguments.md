@@ -365,7 +365,7 @@ Too many messages never mute. Nor do `Dispute`, `Signed` and `Milestone`, which 
 
 ## Still open
 
-The open bugs are under [known issues](../docs/known-issues.md). These are limits of the design, and attacks that we have not tried.
+The open bugs are under [known issues](../README.md#known-issues). These are limits of the design, and attacks that we have not tried.
 None is known to lose or make money.
 
 **Cheating guardians** ([journal](cheats.md), and [on ordering](ordering.md))

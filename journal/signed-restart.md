@@ -63,4 +63,4 @@ Neither ledger entry 7 nor section 2 of the trailer was needed. Replacing a guar
 - A guardian that was catching up may hold blocks that it cannot prove, since its certificate is for a later one. Operators then need `--without`, and lose those blocks, which lie beyond the rows.
 - A cheat that [names a false era](eras-in-statements.md) escapes some proofs.
 - Peers keep each other's newest vote unchecked. One that a late guardian sends from the old era can hide its later votes of that kind from the probe. Its milestones still show an old folder, once they are higher.
-- The list of eras must fit one message of 64 KiB between guardians: about 60 restarts with seven, and 18 with 31.
+- The list of eras must fit one message of 64 KiB between guardians: about 60 restarts with seven, and 18 with 31. It has since been sent in parts.

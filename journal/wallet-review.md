@@ -38,7 +38,7 @@ The first two were [mended later](put-back-data.md), as far as they can be.
   Any question that would tell, about a note or the next tag, lets a gateway know the wallet again. That is the price of the notices.
 - **A web `send` whose notices take over 5 s has no warning,** where the command line's has. With 6 s an answer, an overtaken
   wallet returned a worthless token as `done`, and marked it `overtaken` 13 s later. The test of the old warning went with the sentinel.
-- A script's `check`, or a payment, still restores a copy unasked, and so voids the original's unclaimed tokens.
+- A script's `check`, or a payment, still restores a copy unasked, and so voids the original's unclaimed tokens. (It no longer does: on `8c260d9b`, such a `check` got error 727.)
 - An overtaken device doubts every token that it never asked about, however long ago that was collected.
   Its `account` leaves out the payout accounts that another device has made since.
 

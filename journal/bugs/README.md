@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that was found in commit `4fccf01` or in its mends. All are mended unless they say otherwise.
+One file for each bug. All are mended unless they say otherwise. [The README](../../README.md#known-issues) ranks the open ones.
 
 - [1](bug-01-early-answer.md): the HTTP/2 client dropped an answer that came early.
 - [2](bug-02-busy-gateways-test.md): a test of the web wallet failed one run in 27.
@@ -123,11 +123,6 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [122](bug-122-failed-unlink.md): a failed unlink counted as done.
 - [154](bug-154-asking-each-other.md): two guardians that were behind asked each other.
 - [Every log damaged](bug-every-log-damaged.md): one flipped bit in each ordering log closed the mint for good.
-
-**Bugs since `c2d3a44`**
-
-All are mended unless they say otherwise.
-
 - [200](bug-200-gauge-says-secured.md): the gauge said that nothing was unsecured.
 - [201](bug-201-paid-twice-in-the-window.md): a token paid twice after more than f went back to backups.
 - [202](bug-202-late-receipt.md): a lost receipt halted nobody once the ledger had passed it.
@@ -341,7 +336,7 @@ All are mended unless they say otherwise.
 - [680](bug-680-old-reserve-pays-a-lost-receipt.md): a reserve from before an accepted loss paid a receipt that was written off.
 - [681](bug-681-shortfall-not-exact.md): the audit stated a shortfall as exact that was not.
 - [682](bug-682-look-up-keeps-a-new-mint-closed.md): one look-up of a deposit kept a new mint closed for good.
-- [683](bug-683-repair-ignores-amendments.md): a guardian with a damaged segment ignored its own amendments. What is left is 443.
+- [683](bug-683-repair-ignores-amendments.md): a guardian with a damaged segment ignored its own amendments. What is left is 443. **Partly mended.**
 - [684](bug-684-upgrade-stops-deposits.md): upgrading the reserve from `977a911` stopped deposits.
 - [685](bug-685-reserve-ignores-moved-file.md): the reserve ignored a federation file in which guardians had moved.
 - [700](bug-700-lost-asks-held-the-window.md): lost asks held a fetch's window for a minute each.
@@ -405,4 +400,127 @@ All are mended unless they say otherwise.
 - [899](bug-899-one-address-one-root.md): a payee that reuses an address recognizes a payer.
 - [900](bug-900-restored-reserve-exports-again.md): a restored reserve exported a payout again.
 - [901, 902](bug-901-restore-loses-later-entries.md): a restore lost all entries since the backup.
-- [905](bug-905-cashed-cheque-is-never-swept.md): a shop said `late` just before its own cashing, and never got the cheque again.
+- [905](bug-905-cashed-cheque-is-never-swept.md): a shop calls an order paid, and lacks its money. **Partly mended.**
+- [906](bug-906-stall-after-repaired-logs.md): no block is ordered after a log was repaired.
+- [1000](bug-1000-no-restart-after-a-change-of-guardians.md): after a change of guardians, a sealed mint could never be restarted.
+- [1001](bug-1001-gateway-drops-its-receipt.md): a restarted gateway threw its receipt away after a change of guardians.
+- [1002](bug-1002-lost-seating-strands-clients.md): a restart that lost a seating stranded every client that had followed it.
+- [1003](bug-1003-images-beside-a-newcomer.md): founders' images opened although an added guardian had later receipts.
+- [1004](bug-1004-framed-after-a-new-reserve.md): once the reserve was replaced, honest guardians were convicted of an invalid batch.
+- [1005](bug-1005-proofs-vanish.md): true proofs vanished after a restart or a change of guardians.
+- [1006](bug-1006-audit-across-a-replacement.md): an audit that ran during a replacement called a sound mint "NOT backed".
+- [1007](bug-1007-worker-number.md): after a renumbering, a worker dialled another organization's guardian.
+- [1008](bug-1008-emptied-guardian-needs-the-reserve.md): after a change of size, an emptied guardian could not return while the reserve was down.
+- [1009](bug-1009-two-guardians-at-one-address.md): a guardian was seated at another guardian's address. **Partly mended.**
+- [1010](bug-1010-lost-era-file-after-a-replacement.md): after a replacement, a guardian that had lost `state/` could not start. **Partly mended.**
+- [1011](bug-1011-new-invite-has-no-gateway.md): the invite that followed a change of guardians had no gateway.
+- [1030](bug-1030-image-erases-confirmed-records.md): a disk image erased confirmed records, from the mirror too.
+- [1031](bug-1031-image-erases-a-second-mints-payout.md): with two mints, an image erased a settled payout of the second.
+- [1032](bug-1032-restore-takes-an-abandoned-branch.md): a restore took an abandoned branch, and called itself whole.
+- [1033](bug-1033-alone-takes-deposits.md): a reserve that was alone took deposits, and they were pinned without the mirror.
+- [1034](bug-1034-go-alone-keeps-no-guard.md): `go-alone` did not stop exports unless the reserve had been restarted.
+- [1035](bug-1035-balance-shown-and-lost.md): the reserve showed a balance that it then lost.
+- [1036](bug-1036-closed-mint-gets-a-deposit.md): a restored reserve took deposits for a mint that had wound down.
+- [1037](bug-1037-lease-outlasts-a-suspension.md): the lease on deposits outlasted a suspension of the reserve's machine.
+- [1038](bug-1038-restore-strands-a-cash-out.md): a whole restore stranded a cash-out that was under way.
+- [1039](bug-1039-new-disks-lose-the-mirror.md): replacing guardians' disks one at a time destroyed the only mirror.
+- [1040](bug-1040-restore-misses-moved-guardians.md): a restore missed guardians that had moved, and advised `--accept-loss`.
+- [1041](bug-1041-entries-made-alone.md): entries that were made alone passed for confirmed, and reached no guardian.
+- [1042](bug-1042-books-of-a-restored-folder.md): the keeper could not read a restored folder's books before confirming it.
+- [1043](bug-1043-restore-asks-the-former-witness.md): a restore asked only the former witness, and called itself whole. **Partly mended.**
+- [1060](bug-1060-reversal-is-credited.md): a reversed transfer was credited, once or twice.
+- [1061](bug-1061-batch-goes-to-one-member.md): a batch went to one member, or lost all its payers.
+- [1062](bug-1062-made-payout-stays-open.md): a payout that the bank had made stayed open, and `cancel` paid it again.
+- [1063](bug-1063-second-transfer-is-dropped.md): a second equal transfer was dropped, or withheld for a false reason.
+- [1064](bug-1064-lost-key-pays-an-export-again.md): after a lost key an export was paid again, and a waiting cash-out never.
+- [1065](bug-1065-reconcile-goes-by-days.md): `reconcile` passed a bank that was short, or failed a sound one.
+- [1066](bug-1066-payee-spoils-the-export.md): one member's payee could spoil the file that pays everybody.
+- [1067](bug-1067-one-cent-stops-imports.md): in a mint of whole euros, one cent stopped all imports.
+- [1068](bug-1068-return-names-the-reserve.md): a returned transfer was shown as the reserve's own, and sent back to it.
+- [1069](bug-1069-import-slows-with-old-transfers.md): an import slowed with every old unmatched transfer.
+- [1070](bug-1070-full-export-hides-the-rest.md): a full export did not tell that more waited.
+- [1071](bug-1071-spent-credit-is-not-undone.md): a reversed credit stays with a member who has paid since. **Open.**
+- [1072](bug-1072-small-cash-outs-cost-the-keeper.md): many small cash-outs cost the keeper the bank's charges. **Open.**
+- [1090](bug-1090-order-is-paid-twice-after-a-restore.md): a restored shop takes a second payment for one order.
+- [1091](bug-1091-failed-transfer-is-paid-after-a-restore.md): a restored shop pays a refund or payout that had failed.
+- [1092](bug-1092-refunds-exceed-their-order-after-a-restore.md): after a restore, refunds exceed their order.
+- [1093](bug-1093-shop-answers-before-it-has-asked.md): a restored shop answers before it has asked the ledger.
+- [1094](bug-1094-shop-forgets-keys-and-gateways.md): a shop forgets new keys, and stays on a gateway that is gone.
+- [1095](bug-1095-statement-leaves-money-out.md): after a restore, the shop's statement does not add up.
+- [1096](bug-1096-shops-pages-count-cents.md): by its manual, a shop sells at a hundredth of its prices.
+- [1097](bug-1097-till-reads-older-sales.md): a till's key reads older sales.
+- [1098](bug-1098-shop-answers-from-an-old-image.md): a shop on an old disk image takes a removed key, and answers from its old state. **Partly mended.**
+- [1099](bug-1099-payroll-misses-a-row-behind-a-gap.md): on a restored wallet, a payroll pays a row twice.
+- [1100](bug-1100-replaced-webhook-secret-comes-back.md): a restored shop signs its webhooks with a secret that was replaced. **Open.**
+- [1101](bug-1101-cancelled-order-is-open-after-a-restore.md): after a restore, a cancelled order takes money, and a removed code sells. **Open.**
+- [1102](bug-1102-refund-that-was-taken-back-stays-done.md): a refund that the owner has taken back stays `done`. **Open.**
+- [1103](bug-1103-slips-of-the-shops-queues.md): transfers wait for each other, pauses add up, and two shops share an event's id. **Partly mended.**
+- [1120](bug-1120-half-paid-transfer.md): a half-paid transfer says that it has paid nothing.
+- [1121](bug-1121-repeat-says-never-paid.md): a key's repeat says that nothing was paid.
+- [1122](bug-1122-key-paid-while-taken-back.md): a key reads as paid while its token is taken back.
+- [1123](bug-1123-payroll-trusts-the-clock.md): a payroll pays nobody after the clock has gone back.
+- [1124](bug-1124-restore-never-ends.md): a wallet with a long past can never be restored.
+- [1125](bug-1125-cash-out-without-its-payee.md): a restored reserve strands a cash-out.
+- [1126](bug-1126-refused-payment-exceeds-its-fee.md): a payment that the shop refuses costs more than its fee.
+- [1127](bug-1127-history-does-not-add-up.md): the command line's history does not add up.
+- [1128](bug-1128-amendments-come-too-late.md): the command line hears of amendments too late.
+- [1129](bug-1129-named-gateway-is-passed.md): a payment goes past a gateway that is named.
+- [1130](bug-1130-deposit-prints-two-objects.md): `deposit --wait --json` prints two objects.
+- [1131](bug-1131-too-many-notes-to-pay.md): the library cannot pay an amount that takes over about 7,500 notes.
+- [1132](bug-1132-update-outgrows-its-readers.md): after many rotations, a mint update no longer helps an offline payee. **Partly mended.**
+- [1150](bug-1150-backup-replaces-a-later-one.md): a backup replaces a later one.
+- [1151](bug-1151-shop-backup-replaces-any-file.md): `shop backup` replaces any file.
+- [1152](bug-1152-backup-misses-a-links-target.md): a backup replaces a symbolic link, and misses its target.
+- [1153](bug-1153-damaged-table-pays-more.md): a damaged table is restored as whole, and refunds 70.00 for 30.00. **Partly mended.**
+- [1154](bug-1154-backup-with-a-damaged-key.md): a backup succeeds with a damaged key.
+- [1155](bug-1155-restore-into-the-own-folder.md): a restore into the reserve's own folder succeeds, and the reserve never starts.
+- [1156](bug-1156-spent-fees-are-paid-out.md): fees that have covered a loss are paid out.
+- [1158](bug-1158-tellers-double-tap.md): a teller's double tap wipes the order to hand out cash.
+- [1159](bug-1159-new-key-credits-again.md): a change of a teller's key credits the last entry again.
+- [1160](bug-1160-teller-is-told-no.md): after a restore, a teller is refused an entry that was made.
+- [1161](bug-1161-teller-commands-lose-their-answers.md): `teller add` and `teller remove` cannot be repeated.
+- [1162](bug-1162-drawer-ignores-an-undo.md): a drawer's sum counts cash that the keeper has undone.
+- [1163](bug-1163-stolen-key-passes-its-limit.md): a stolen teller's key credits more than its limit. **Open.**
+- [1164](bug-1164-second-mint-with-other-decimals.md): a second mint with other decimals makes 5,000.00 EUR of 50.00.
+- [1165](bug-1165-founding-deletes-another-key.md): `setup run` deletes another key than its own.
+- [1166](bug-1166-original-becomes-a-copy.md): one start without a free inode makes the reserve take its own folder for a copy.
+- [1167](bug-1167-second-mints-top-up-is-refused.md): the top-up that `recover adopt` prints for a second mint is refused.
+- [1168](bug-1168-doctor-misses-the-moves.md): `doctor` misses amended addresses that the invite's gateway knows.
+- [1169](bug-1169-roots-backup-stops-pruning.md): after a backup by root, the mirror never shrinks.
+- [1200](bug-1200-a-sale-with-two-requests.md): a paid sale stayed open, and was paid again.
+- [1201](bug-1201-successor-at-another-reserve.md): a redemption to a successor's account could strand everything.
+- [1202](bug-1202-words-after-the-mint-is-off.md): once a wound-down mint was off, the words reached nothing at the reserve.
+- [1203](bug-1203-earlier-payout-accounts.md): without the mint, the words do not find a payout account. **Open.**
+- [1204](bug-1204-reload-at-the-outcome.md): a reload just as a redemption ended showed an empty form.
+- [1205](bug-1205-change-made-twice.md): a payment that was cut off paid for its change twice.
+- [1206](bug-1206-cash-at-the-counter.md): cash that waited at the counter was shown nowhere.
+- [1207](bug-1207-totals-and-taps.md): totals followed the search, and the till took a second tap.
+- [1208](bug-1208-which-fee-is-charged.md): operators could not see which fee was charged.
+- [1300](bug-1300-crowd-stops-a-gateway.md): a crowd brings a gateway to nothing. **Open.**
+- [1301](bug-1301-questions-cap-a-gateway.md): a gateway serves at most 1,111 wallets a second. **Open.**
+- [1302](bug-1302-collapse-outlasts-a-burst.md): gateways stay collapsed after a burst or a power cut. **Open.**
+- [1303](bug-1303-full-mirror-stops-the-reserve.md): a full mirror stops transfers, deposits and redemptions. **Open.**
+- [1304](bug-1304-panic-in-quic.md): a panic in the parser of QUIC would stop a guardian. **Open.**
+- [1305](bug-1305-conversion-stops-at-a-rotten-batch.md): `recover convert` cannot accept the loss of a rotten batch. **Open.**
+- [1306](bug-1306-large-mint-cannot-shrink.md): a large mint soon cannot remove a guardian. **Open.**
+- [1307](bug-1307-later-guardian-cannot-move.md): a guardian that joined later cannot move while the mint is closed. **Open.**
+- [1309](bug-1309-fork-from-before-the-keys.md): run files can open a fork from before the block keys. **Open.**
+- [1310](bug-1310-peak-through-faults.md): 15,000 requests a second are not held through faults. **Open.**
+- [1311](bug-1311-full-size-is-unshown.md): races, a liar and a return are not shown at full size. **Open.**
+- [1312](bug-1312-seating-pauses-the-mint.md): a change of guardians pauses the mint, and its backlog drains slowly. **Open.**
+- [1313](bug-1313-higher-rates-fail.md): the highest rates, and sixteen guardians on thin lines, miss their limits. **Open.**
+- [1314](bug-1314-cold-billion-is-slow.md): a billion spent notes with a cold cache miss the limit on latency. **Open.**
+- [1315](bug-1315-redemptions-queue.md): thousands of redemptions a second take ten seconds. **Open.**
+- [1316](bug-1316-busy-shop-is-slow.md): at 500 sales a second, a shop's slowest take four seconds. **Open.**
+- [1317](bug-1317-sudden-changes-cost-seconds.md): a sudden load, a slow disk or a silent gateway costs seconds. **Open.**
+- [1318](bug-1318-slow-return-after-partitions.md): after minutes of changing partitions, service returns late. **Open.**
+- [1319](bug-1319-cheats-cost-latency.md): cheats and floods can take the slowest requests over a second. **Open.**
+- [1320](bug-1320-long-restores-are-slow.md): a restore of a long past takes minutes. **Open.**
+- [1321](bug-1321-laxer-tests.md): ten checks have become laxer, or fail by chance. **Open.**
+- [1323](bug-1323-slow-mint-counts-as-offline.md): while the mint is slow, a copy of a wallet hands out spent notes. **Open.**
+- [1324](bug-1324-shop-in-the-reserves-folder.md): the keeper's `HARBORMINT_DATA` sends the shop into the reserve's folder. **Open.**
+- [1325](bug-1325-audit-hides-the-copy.md): after a restore of a busy reserve, the audit never names the copy. **Open.**
+- [1326](bug-1326-wrong-clock-dates-later-lines.md): one wrong clock dates all later lines of the reserve's statement. **Open.**
+- [1327](bug-1327-smaller-untruths-of-commands.md): smaller untruths of commands and screens. **Open.**
+- [1328](bug-1328-rotations-weigh-on-workers-and-the-mirror.md): very many rotations slow a worker, and fill the mirror. **Open.**
+- [1329](bug-1329-what-the-mirror-can-miss.md): in four rare cases, the reserve's mirror can miss a change. **Open.**

@@ -6,3 +6,5 @@ Nothing compared addresses. The founding, `--add-guardian`, `--replace-guardian`
 Hosts are compared as they are written, so two names for one machine pass.
 
 `no_guardian_is_added_at_or_moved_to_a_port_of_another` and `no_two_founders_share_a_port` show it.
+
+**Open** for two names of one host: `test_a_guardian_is_not_moved_to_a_port_that_another_has_under_a_second_name` in `lab/blackbox/test_open_bugs.py` is expected to fail.

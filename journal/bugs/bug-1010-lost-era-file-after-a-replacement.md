@@ -8,3 +8,5 @@ It now asks the reserve before it gives up on such a checkpoint. If the reserve 
 While the reserve is down it still ends, and its log says that only the reserve can tell.
 
 `a_guardian_that_has_lost_its_era_file_starts_after_a_replacement` shows it.
+
+**Open** while the reserve is down: `a_guardian_that_has_lost_its_era_file_starts_while_the_reserve_is_down` is expected to fail.

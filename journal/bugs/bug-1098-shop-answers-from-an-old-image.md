@@ -26,3 +26,5 @@ At each start the shop reads its wallet's next 8 tags. If one has a record, anot
 - An image after which no money has moved is not noticed, so a key that was removed in that time works again.
 
 The test is `a_shop_on_an_old_image_voids_its_keys_and_catches_up_before_it_answers`.
+
+**Open** for an image that lacks no payment: `a_removed_key_stays_removed_on_an_image_that_lacks_no_payment` is expected to fail.

@@ -13,3 +13,5 @@ We chose that over a checksum in each row, which would have changed every table 
 **What it does not cover.** Damage that a running reserve reads from its disk is noticed at its next start or backup, and not at that read. A backup that 0.5 wrote has no checksums.
 
 **Test.** `test_damage_in_any_table_stops_a_restore_and_a_start` in `lab/blackbox/test_backups.py` flips a bit in each table that has rows.
+
+**Open** for a running reserve: `test_a_running_reserve_does_not_answer_from_a_damaged_row` in `lab/blackbox/test_open_bugs.py` is expected to fail.

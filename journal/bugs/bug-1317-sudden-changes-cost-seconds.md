@@ -6,6 +6,6 @@
 |---|---|---|
 | the load steps from idle to nearly the highest rate | a p99 of 1.5 to 1.7 s, [for two seconds](../ordering-while-verifying.md) | We guess that the first batches are proposed on an idle mint's estimate. |
 | a disk that every quorum needs turns slow | a stall of up to a second | Timeouts must first grow to what that disk needs. |
-| the only gateway falls silent | 2 s for a payment or a `balance`, and 10 s once for `pay-many` and a shop | [A probe](../a-vanished-gateway.md) needs a second gateway to compare with, and the last two send none. |
+| a gateway falls silent | 2 s for `balance`, and for a payment if it is the only gateway. `pay-many` and a shop wait 10 s once. | [A probe](../a-vanished-gateway.md) needs a second gateway to compare with, and only single payments send one. |
 
 **The test.** ordering: `a_needed_disk_that_turns_slow_costs_no_more_than_a_dead_leader` is expected to fail. The other two have no test, and no workload measures them.

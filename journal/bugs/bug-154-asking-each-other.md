@@ -33,3 +33,5 @@ We did not trace those 14 s. Three things add to them:
 - A guardian that thaws can say that it is ready while it still lacks a minute of blocks.
 - Timeouts are 2 to 4 s just after a thaw.
 - A request that a dying peer owed may still go next to one that is behind, which costs such a timeout.
+
+**Not seen since.** On `8c260d9b`, a separate test froze two guardians for 65 s, and two others once those were ready. The mint served again after 0.1, 0.3 and 0.1 s. Which change ended the stall is not known.

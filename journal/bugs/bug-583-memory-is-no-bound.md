@@ -40,3 +40,5 @@ So the sweep holds a guardian near its threshold, for 7% more CPU while it is th
 ## What is left
 
 The ledger's newest entries follow the charter, and what a cheat can make a guardian hold follows the protocol. Neither follows the setting, so a small one can still be exceeded.
+
+No test is expected to fail for this. [`tight_memory.toml`](../../workloads/tight_memory.toml) holds guardians to their setting, but has no cheat.

@@ -122,7 +122,7 @@ In the longest, the two that had thawed were 770 blocks behind, and fetched only
 They were asking each other for blocks that both lacked: [bug 154](../bugs/bug-154-asking-each-other.md).
 
 With that mended, on `2ee675b5`, nine tries after 65 s took 0.8, 1.0, 1.7, 12.7, 13.6, 14.2, 14.2 and 14.4 s, and once between 15 and 47. The load average was 280 to 400, where it had been 160 to 250.
-So the usual stall is no shorter, and nine tries are too few to show that the longest is gone. What takes those 14 s has not been traced.
+So the usual stall is no shorter, and nine tries are too few to show that the longest is gone. What takes those 14 s has not been traced. [A later test](../bugs/bug-154-asking-each-other.md#what-is-left) saw no such stall.
 
 ### True folders that wait for ever
 
