@@ -258,7 +258,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [433](bug-433-unsigned-success-of-a-row.md): anyone on the way could say that a row was stored.
 - [440](bug-440-gateway-unready-while-served.md): gateways failed `/ready` while the mint served.
 - [441](bug-441-cheat-claims-room.md): a cheat that claims room kept gateways ready.
-- [442](bug-442-ready-while-shares-are-withheld.md): guardians are ready while withheld shares halt the mint. A limit of the design.
+- [442](bug-442-ready-while-shares-are-withheld.md): guardians are ready while withheld shares halt the mint. It goes on as 1245.
 - [443](bug-443-survivor-and-reserve-moved.md): a signed restart finds nothing once the survivor and the reserve have both moved. **Open.**
 - [450](bug-450-offer-of-nothing.md): a restore's offer outlived its money.
 - [460](bug-460-copy-demoted-its-original.md): a `receive` in a backup made the original a copy.
@@ -285,8 +285,8 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [521](bug-521-image-answers-behind-the-pin.md): an image of the reserve gave verdicts although the pin showed it to be old.
 - [522](bug-522-rot-in-a-running-reserve.md): rot in a running reserve gave wrong answers.
 - [523](bug-523-audit-passes-a-loss.md): the audit passed two kinds of loss.
-- [540](bug-540-paid-offline-and-again.md): an attempt to know offline payments after a restore. **It lost,** and 255 stays open.
-- [541](bug-541-claimed-tokens-doubted.md): an attempt to tell claimed tokens by the restore's sum. **It lost,** and 255 stays open.
+- [540](bug-540-paid-offline-and-again.md): an attempt to know offline payments after a restore. **It lost.**
+- [541](bug-541-claimed-tokens-doubted.md): an attempt to tell claimed tokens by the restore's sum. **It lost.**
 - [542](bug-542-image-of-a-copy.md): a restored image of a known copy took a locked token again.
 - [543](bug-543-half-paid-with-status-1.md): a redemption that was half paid exited with 1.
 - [544](bug-544-fee-over-its-quote.md): a token that was taken offline cost more than its quote.
@@ -300,7 +300,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [560](bug-560-old-notes-unasked.md): a copy of a web wallet handed out spent notes online.
 - [561](bug-561-void-receipt-in-the-web-wallet.md): the web wallet waited for ever for a payout that was given up.
 - [562](bug-562-paid-on-the-other-device.md): an overtaken web wallet paid a request that the other device had paid.
-- [580](bug-580-ended-era-escapes-proof.md): after a signed restart, a lie in the name of the era before makes no proof. A limit of the design.
+- [580](bug-580-ended-era-escapes-proof.md): after a signed restart, a lie in the name of the era before makes no proof. It goes on as 1246.
 - [581](bug-581-overload-outlasts-its-burst.md): overload outlasts its burst.
 - [582](bug-582-simulation-did-not-repeat.md): the cheats' simulation did not repeat from its seed.
 - [583](bug-583-memory-is-no-bound.md): `--memory-mb` is no bound. **Partly mended.**
