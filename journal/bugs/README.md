@@ -496,6 +496,25 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1206](bug-1206-cash-at-the-counter.md): cash that waited at the counter was shown nowhere.
 - [1207](bug-1207-totals-and-taps.md): totals followed the search, and the till took a second tap.
 - [1208](bug-1208-which-fee-is-charged.md): operators could not see which fee was charged.
+- [1230](bug-1230-killed-on-trial-never-follows.md): a guardian that was killed during a staged switch never followed the others. **Partly mended.**
+- [1231](bug-1231-staged-program-hangs.md): a staged program that hung kept the mint closed. **Partly mended.**
+- [1232](bug-1232-a-pause-starts-the-switch.md): a pause of f+1 guardians started a staged switch early.
+- [1233](bug-1233-newcomer-cannot-stage.md): a newcomer that served on from `setup join` could not stage a program.
+- [1234](bug-1234-newcomers-clock.md): a newcomer whose clock was put back between two runs got no seat.
+- [1235](bug-1235-silent-guardian-holds-up-the-newcomer.md): one silent guardian at a handover closed the mint for 20 to 45 s.
+- [1236](bug-1236-outage-cancels-the-overlap.md): an outage at the end of the notice cancelled the overlap.
+- [1237](bug-1237-disk-fills-at-once.md): a disk that filled at once ended the guardian. **Partly mended.**
+- [1238](bug-1238-certificates.md): `serve` used up its authority's limits, ignored a change of authority, and said that it was ready too soon. **Partly mended.**
+- [1239](bug-1239-open-keeps-a-stale-file.md): `setup open` printed a link that its own gateway could not serve.
+- [1240](bug-1240-power-cut-with-one-guardian-dead.md): with one guardian dead, a power cut closes the mint until operators act. **Open.**
+- [1241](bug-1241-roster-change-needs-the-reserve.md): a change of guardians stops all payments while the reserve is down. **Partly mended.**
+- [1242](bug-1242-true-folders-stay-closed.md): true folders stay closed after images have ordered one block. **Open.**
+- [1243](bug-1243-cheat-that-deals-last.md): a cheat that deals last can force a new deal, again and again. **Open.**
+- [1244](bug-1244-second-replacement-needs-a-sixth.md): a second replacement waits for a guardian that was off during the first. **Open.**
+- [1245](bug-1245-ready-while-no-note-is-issued.md): guardians say that they are ready while no note is issued. **Open.**
+- [1246](bug-1246-lies-of-an-ended-era.md): a cheat that stamps an ended era on its lies is not named. **Open.**
+- [1247](bug-1247-only-backups-cannot-restart.md): if only backups of the guardians are left, the guide's restart cannot begin. **Open.**
+- [1248](bug-1248-lost-payout-of-fees.md): after a restart has lost a payout of fees, the audit says "NOT backed" for good. **Open.**
 - [1300](bug-1300-crowd-stops-a-gateway.md): a crowd brings a gateway to nothing. **Open.**
 - [1301](bug-1301-questions-cap-a-gateway.md): a gateway serves at most 1,111 wallets a second. **Open.**
 - [1302](bug-1302-collapse-outlasts-a-burst.md): gateways stay collapsed after a burst or a power cut. **Open.**
