@@ -265,6 +265,14 @@ impl Operation {
                 [less(found, self.lost), gone(less(self.lost, found))]
             }
             (_, _, Some(_)) => return [Amount::ZERO; 3],
+            // Notes that the mint could neither reissue nor pay out have joined the balance as they are.
+            (
+                Kind::Receive,
+                Status::Failed(
+                    Cause::Closed(Conflict::Overdraft) | Cause::ClosedLater(Conflict::Overdraft, _),
+                ),
+                _,
+            ) => [less(self.amount, self.lost), self.paid_out()],
             (Kind::Receive | Kind::Accept | Kind::Deposit(..), ..) => {
                 let came = self.net().map(|net| net.try_add(self.fee).unwrap_or(self.amount));
                 [came.unwrap_or_default(), self.paid_out()]

@@ -47,6 +47,8 @@ async fn also_behind_gateways_that_lie_at_a_mint_that_closes_its_keyset() {
 #[tokio::test(start_paused = true)]
 async fn also_at_a_mint_that_has_too_little_left() {
     live("0..3", Some(|seed| Amount(seed % 60))).await;
+    // On this day a token's notes join the balance, since the mint can neither reissue nor pay them.
+    live("9..10", Some(|seed| Amount(seed % 60))).await;
     // This day takes back a token that is partly spent.
     live("91..92", Some(|seed| Amount(seed % 60))).await;
 }
