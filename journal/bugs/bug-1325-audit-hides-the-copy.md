@@ -8,4 +8,4 @@
 
 **The way round.** Confirm the folder, and audit again.
 
-**No test** shows it, since the disk must be lost in that moment. A redemption that the reserve has not yet paid does not bring it on.
+**The test.** `test_the_audit_names_a_restored_copy_that_has_an_unsettled_payout`, in `lab/blackbox/test_open_reserve.py`, is expected to fail. It pauses three of seven guardians, so that the reserve pays and the ledger cannot settle. A redemption that the reserve has not yet paid does not bring it on.

@@ -12,4 +12,13 @@
 | `wallet history` | Rows that release 0.5 wrote for a restore [do not add up](bug-1127-history-does-not-add-up.md). |
 | the web wallet's **Taken** | It counts a token that a member has locked to her own address with no request. |
 
-**No test** is expected to fail for these.
+**The tests.** These are expected to fail. The first five are in `lab/blackbox/test_open_commands.py`, and the last is in `web/test/own-locks.test.ts`.
+
+- `test_the_dashboard_counts_no_fees_that_have_covered_a_loss`, which reads the status that the page shows
+- `test_a_proposal_warns_of_a_successor_at_another_reserve`
+- `test_the_list_of_amendments_has_the_day_of_the_next_fee`
+- `test_the_balances_name_a_mints_account_at_a_reserve_that_has_taken_over`
+- `test_a_wallets_account_shows_the_cash_that_waits_at_the_counter`
+- `a token that a member locks to her own address is no sale`
+
+`wallet history` has none, since only the program of 0.5 writes such rows, and the fixtures' restores are unfinished.

@@ -1,6 +1,6 @@
 # Bug 1329: in four rare cases, the reserve's mirror can miss a change
 
-**Open.** These were found by reading, when [the meaning of "confirmed"](../one-meaning-of-confirmed.md) was mended. None has been shown on real processes.
+**Open.** These were found by reading, when [the meaning of "confirmed"](../one-meaning-of-confirmed.md) was mended.
 
 | when | what happens |
 |---|---|
@@ -9,4 +9,9 @@
 | The reserve starts from a disk image of release 0.5, and its journal has not grown since. | Changes that moved no money are lost unnoticed. Discard such images. |
 | An image starts and makes an entry while at most f guardians have applied a newer pin. | Lines that nobody was told of are replaced, and the mint pauses. |
 
-**No test** is expected to fail for these.
+**The tests.** The first two cases have tests in `lab/blackbox/test_open_reserve.py` that are expected to fail:
+
+- `test_a_cash_out_address_outlasts_a_restore_although_strangers_have_enrolled`
+- `test_a_guardian_is_not_ready_before_it_has_refilled_its_mirror`, which shows the early `/ready`, and destroys no further copy
+
+The other two have not been shown on real processes. The third needs the program of 0.5, and the fourth a way to hold a pin back from single guardians.

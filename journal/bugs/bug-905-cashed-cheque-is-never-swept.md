@@ -41,6 +41,7 @@ The tests are `a_cheque_that_a_lost_shop_has_only_cashed_is_swept_without_its_pa
 ## What is left
 
 A cheque of release 0.5 has no such memo, and the shop still takes its record for a payment. If the shop is lost before the sweep and that payer never delivers again, the order reads `paid` without its money.
+`an order is paid only with its money, also by a cheque of release 0.5`, in `web/browser-test/old-cheques.test.ts`, is expected to fail. Today's wallet writes that cheque, with its memo under the payer's own pad.
 
 | Option | Why not |
 |---|---|
