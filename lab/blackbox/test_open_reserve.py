@@ -9,6 +9,7 @@ from contextlib import ExitStack, closing
 from functools import partial
 from pathlib import Path
 from typing import Any
+from urllib.error import HTTPError
 
 from nacl.signing import SigningKey
 
@@ -16,7 +17,7 @@ from known_bug import fails
 from outside.wire import H, optional
 from test_town import InTown
 from upgrade.make import found
-from upgrade.mint import GUARDIANS, PATIENCE_S, RESERVE, Mint, until
+from upgrade.mint import GUARDIANS, HTTP, PATIENCE_S, RESERVE, Mint, until
 from upgrade.town import IBANS
 
 MIRRORED_ENROLMENTS = 20_000
@@ -64,8 +65,12 @@ class OpenBugs(InTown):
             second.start_guardian(number)
         second.await_ready(GUARDIANS)
         address = self.town.ada("account")["address"]
+        # Once the first mint has pinned the credit too, the restore refuses, as it should.
+        first = [f"guardian-{number}" for number in GUARDIANS]
+        self.send(signal.SIGSTOP, *first)
         self.town.keeper("credit", address, "1.00", "--reference=under the second witness")
         self.lose_the_disk()
+        self.send(signal.SIGCONT, *first)
         said = self.restore()
         self.mint.start_reserve()
         with fails(1043, "calls itself whole", self.id()):
@@ -100,10 +105,18 @@ class OpenBugs(InTown):
         self.mint.federation = self.folder / "without-pages.json"
         self.mint.federation.write_text(json.dumps(file))
         self.mint.start_guardian(0)
-        until("it has opened", lambda: self.status(0).get("phase") == "live")
-        self.town.ada("receive", self.town.bo("send", "1.00")["token"])
+
+        def readiness() -> str:
+            try:
+                HTTP.open(f"{self.mint.addresses(0)['url']}/ready", timeout=PATIENCE_S).close()
+            except OSError as error:
+                why = error.read().decode() if isinstance(error, HTTPError) else ""
+                return why if "mirror" in why else ""
+            return "it is ready with no mirror"
+
+        said = until("it is ready, or waits for its mirror", readiness)
         with fails(1329, "it is ready with no mirror", self.id()):
-            self.assertIsNone(self.mint.page(0, "/ready"), "it is ready with no mirror")
+            self.assertNotEqual(said, "it is ready with no mirror")
 
     def test_a_later_amendment_takes_no_more_of_the_mirror_than_the_first(self) -> None:
         database, growth = self.folder / "data/reserve/reserve.sqlite", list[int]()
