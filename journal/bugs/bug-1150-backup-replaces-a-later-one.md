@@ -5,7 +5,7 @@ A separate test of the reserve found it on `8c260d9b`. The keeper went alone, cr
 **Cause.** `reserve backup` compared only the key of the file that it replaced.
 
 **Fix.** The reserve and the shop now write through one `Draft` (`crates/anchor/src/backup.rs`), which shows any file that it would destroy to its owner's check. The reserve's check is that the new journal begins with all of the old one. Lengths would not do, since an image that is repaired from records grows along another branch.
-Backups into one folder take turns, by a lock on that folder. The same lock makes it safe to remove the drafts of killed backups, which can hold the key.
+A backup that gets a lock on the target's folder also removes the drafts of killed ones, which can hold the key. At first it waited for that lock, and a separate test found that it then hung under `flock`.
 
 **Cost.** A backup reads the ids of both journals. After an adoption that has lost entries, the old backup must be moved away once.
 

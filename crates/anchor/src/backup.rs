@@ -16,7 +16,7 @@ const LINKS_MAX: usize = 40;
 pub struct Draft {
     path: TempPath,
     target: PathBuf,
-    /// Backups into one folder take turns, so none replaces a file that it has not looked at.
+    /// Locked, if nobody else had that.
     folder: File,
 }
 
@@ -26,8 +26,8 @@ impl Draft {
         let target = resolve(file)?;
         let place = target.parent().ok_or(ErrorKind::IsADirectory)?;
         let folder = File::open(place)?;
-        // A killed backup leaves its draft, which may hold a key. Without a lock, one may be in use.
-        if folder.lock().is_ok() {
+        // A killed backup leaves its draft, which may hold a key. Without the lock, one may be in use.
+        if folder.try_lock().is_ok() {
             for entry in fs::read_dir(place)?.flatten() {
                 if entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX) {
                     _ = fs::remove_file(entry.path());
@@ -101,6 +101,13 @@ mod tests {
         back_up(&root.path().join("far"), "a").expect_err("it is a folder");
         fs::remove_file(&target).and(symlink("next", &target)).unwrap();
         back_up(&link, "a").expect_err("it is a circle");
+    }
+
+    #[test]
+    fn a_lock_that_its_caller_has_on_the_folder_does_not_hold_it_up() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = File::open(root.path()).unwrap();
+        folder.lock().and_then(|()| back_up(&root.path().join("monday"), "a")).unwrap();
     }
 
     #[test]

@@ -11,17 +11,19 @@ pub(crate) struct Bases {
     /// Accounts share these, which can only make an answer wait for a later line than it needs.
     slots: Vec<u64>,
     mark: u64,
+    /// The last mark that is not known to be for a member's payee.
+    keepers_mark: u64,
 }
 
 impl Bases {
     pub fn new() -> Self {
-        Self { slots: vec![0; 1 << u16::BITS], mark: 0 }
+        Self { slots: vec![0; 1 << u16::BITS], mark: 0, keepers_mark: 0 }
     }
 
     /// Takes in the journal's line with this number.
     pub fn note(&mut self, number: u64, movement: &Movement) {
         if matches!(movement, Movement::Refusal { refusal: Refusal::NoAmount, .. }) {
-            self.mark = number;
+            (self.mark, self.keepers_mark) = (number, number);
         }
         let (from, to, _) = movement.flow().unwrap_or_default();
         [from, to].into_iter().flatten().for_each(|it| self.slots[slot(it)] = number);
@@ -32,9 +34,14 @@ impl Bases {
         self.slots[slot(account)]
     }
 
-    /// What the rows outside the journal rest on.
-    pub fn of_marks(&self) -> u64 {
-        self.mark
+    /// Notes that only payees rest on the marks since `before` was [of the rest](Self::of_marks).
+    pub fn excuse_marks_since(&mut self, before: u64) {
+        self.keepers_mark = before;
+    }
+
+    /// What the rows outside the journal rest on. Anybody can add a payee, which must not hold up the rest.
+    pub fn of_marks(&self, with_payees: bool) -> u64 {
+        if with_payees { self.mark } else { self.keepers_mark }
     }
 }
 

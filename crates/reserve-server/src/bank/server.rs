@@ -36,13 +36,16 @@ async fn bank(
         return Err(Rejection::OtherRun.into());
     }
     let nonce = call.nonce;
-    // A name comes just before its entry, whose line confirms both.
-    if matches!(call.order, Order::Name(_)) {
-        let outcome = desk.call(payment, move |book| book.bank(call, None)).await??;
-        return Ok(Json(desk.sign(Answer { nonce, outcome })));
-    }
     let may_repair = call.is_replay && !call.order.lets_money_out();
     let hold = desk.hold_unless_repairing(payment, move |_| may_repair).await?;
+    // A name comes just before its entry, whose line confirms both.
+    if matches!(call.order, Order::Name(_)) {
+        let outcome = desk.work(move |book| book.bank(call, None), ()).await??;
+        return Ok(Json(desk.sign(Answer { nonce, outcome })));
+    }
+    if call.order.lets_money_out() {
+        desk.guard_exports().await?;
+    }
     let lineage = match hold.as_ref().filter(|_| call.order.lets_money_out()) {
         Some(hold) => Some(hold.lineage(desk.run).await?),
         None => None,
@@ -89,8 +92,9 @@ async fn enrol(
     // A reference is derived, and money that comes for a lost one waits for the next enrolment.
     let needs_mark = asked.payee.is_some();
     let enrol = move |book: &mut Book| book.enrol_self(asked, unit.as_ref());
-    let work =
-        move |book: &mut Book| Ok((book.for_free(needs_mark, enrol)?, book.bases.of_marks()));
+    let work = move |book: &mut Book| {
+        Ok((book.for_free(needs_mark, enrol)?, book.bases.of_marks(needs_mark)))
+    };
     let (enrolled, basis) = desk.call(payment, work).await?;
     let enrolled = enrolled?;
     hold.until_pinned(basis).await?;

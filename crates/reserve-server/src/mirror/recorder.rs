@@ -114,7 +114,9 @@ impl Book {
         {
             pending.lock().truncate(bytes);
         } else if needs_mark {
+            let before = self.bases.of_marks(false);
             self.mark()?;
+            self.bases.excuse_marks_since(before);
         }
         Ok(answer)
     }

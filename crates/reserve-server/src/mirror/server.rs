@@ -45,6 +45,8 @@ pub(crate) struct Mirror {
     held: Mutex<BTreeMap<PublicKey, Mark>>,
     /// What t guardians have stored.
     stored: watch::Sender<Mark>,
+    /// The guardians that have shown a record which this folder lacks, and whether exports are guarded for that.
+    ahead: tokio::sync::Mutex<BTreeMap<PublicKey, bool>>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -63,8 +65,8 @@ struct Mark {
 impl Mirror {
     pub fn new(folder: &FilePath, book: &Book) -> io::Result<Self> {
         let reader = folder::read_only(&folder.join(folder::DATABASE)).map_err(io::Error::other)?;
-        let (written, held, stored) = Default::default();
-        let mirror = Self { reader: Mutex::new(reader), written, held, stored };
+        let (written, held, stored, ahead) = Default::default();
+        let mirror = Self { reader: Mutex::new(reader), written, held, stored, ahead };
         mirror.note_commit(book).map(|()| mirror)
     }
 
@@ -115,6 +117,19 @@ impl Desk {
         self.witnesses.is_confirmed() && !self.mirror.written.borrow().is_copy
     }
 
+    /// Has exports wait for the keeper, if a guardian holds a record that this folder lacks. No pin
+    /// covers what was entered alone, so that may be all there is to show of an export.
+    ///
+    /// Each guardian's word counts once in a run, so a cheat cannot keep exports waiting.
+    pub async fn guard_exports(&self) -> Result<(), Error> {
+        let mut ahead = self.mirror.ahead.lock().await;
+        if ahead.values().any(|is_guarded| !is_guarded) {
+            self.work(|book| book.suspend_exports(), ()).await?;
+            ahead.values_mut().for_each(|is_guarded| *is_guarded = true);
+        }
+        Ok(())
+    }
+
     /// How much of the journal the ledger of `mint` may pin. It waits a moment for that to reach `wanted`.
     ///
     /// The witness pins what its guardians have stored, and any other mint what the witness has pinned.
@@ -150,6 +165,11 @@ async fn poll(
 
     let deadline = Instant::now() + AWAITED_HOLD;
     let is_witness = desk.witnesses.witness() == Some(mint);
+    let find = move |log: Log| Ok((log.first()?, log.find(held)?));
+    let (first, found) = mirror.read(find).await?;
+    if is_witness && found.is_none() && held.number >= first.max(1) {
+        mirror.ahead.lock().await.entry(guardian).or_insert(false);
+    }
     let confirmed = async {
         match is_witness {
             true => _ = desk.witnesses.hold().until_confirmed().await,
@@ -160,8 +180,6 @@ async fn poll(
     if !may_answer || mirror.written.borrow().is_copy {
         return Err(Rejection::MintUnheard.into());
     }
-    let find = move |log: Log| Ok((log.first()?, log.find(held)?));
-    let (first, found) = mirror.read(find).await?;
     if let Some(journal_length) = found {
         mirror.hear(federation, guardian, Mark { number: held.number, journal_length });
         let mut written = mirror.written.subscribe();
@@ -169,6 +187,8 @@ async fn poll(
     } else if !desk.may_replace_logs() {
         // A reserve that is alone only adds to the copies that it goes on from.
         return Err(Rejection::MintUnheard.into());
+    } else {
+        desk.guard_exports().await?;
     }
     let Head { number, .. } = held;
     let records = match found.is_some() || number < first {

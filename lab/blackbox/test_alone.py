@@ -1,0 +1,101 @@
+"""What a reserve does while too few guardians are up, and what an older folder then makes of it."""
+
+import os
+import shutil
+import sqlite3
+import subprocess
+from contextlib import closing
+from pathlib import Path
+
+from known_bug import fails
+from test_town import InTown
+from upgrade.mint import GUARDIANS, RESERVE, until
+from upgrade.town import IBAN, IBANS
+from upgrade.wallets import Wallet
+
+AWAY = range(4, 7)
+EXPORTS = ["papers/booked.xml", "papers/unbooked.xml"]
+
+
+class Alone(InTown):
+    def take_image(self) -> None:
+        """A copy whose anchor is a hard link passes for the original, as a disk image does."""
+        self.mint.kill("reserve")
+        own, image = self.folder / "data/reserve", self.folder / "image"
+        shutil.copytree(own, image, symlinks=True, ignore=shutil.ignore_patterns("anchor"))
+        subprocess.run(["cp", "-al", own / "anchor", image], check=True)
+        self.mint.start_reserve()
+        self.town.keeper("unmatched")
+
+    def start_image(self) -> None:
+        self.mint.kill("reserve")
+        shutil.rmtree(self.folder / "data/reserve")
+        os.rename(self.folder / "image", self.folder / "data/reserve")
+        self.mint.start_reserve()
+
+    def close_the_mint(self) -> None:
+        self.mint.kill(*(f"guardian-{number}" for number in AWAY))
+
+    def go_back_after_it_is_mirrored(self) -> None:
+        own = self.folder / "data/reserve/reserve.sqlite"
+        copy = self.folder / "data/guardian-0/mirror/log.sqlite"
+        until("a guardian has it", lambda: newest_record(copy) == newest_record(own))
+        self.start_image()
+        for number in AWAY:
+            self.mint.start_guardian(number)
+        self.mint.await_ready(GUARDIANS)
+        self.town.keeper("bank", IBAN, "--name=Another Name")
+        until("the guardian has the image's log", lambda: newest_record(copy) == newest_record(own))
+
+    def test_an_image_does_not_export_again_what_was_exported_alone(self) -> None:
+        self.town.keeper("resume-exports", *EXPORTS)
+        self.take_image()
+        self.close_the_mint()
+        self.town.keeper("go-alone")
+        self.town.keeper("resume-exports", *EXPORTS)
+        (self.folder / "monday.xml").write_text(self.town.keeper("export", "monday"))
+        self.go_back_after_it_is_mirrored()
+        with self.assertRaisesRegex(AssertionError, "resume-exports"):
+            self.town.keeper("export", "tuesday")
+        self.town.keeper("resume-exports", "monday.xml")
+        with self.assertRaisesRegex(AssertionError, "nothing waits"):
+            self.town.keeper("export", "tuesday")
+
+    def test_an_image_does_not_erase_a_credit_that_was_made_alone(self) -> None:
+        address = self.town.ada("account")["address"]
+        self.take_image()
+        self.close_the_mint()
+        self.town.keeper("go-alone")
+        self.town.keeper("credit", address, "50.00", "--reference=alone")
+        self.go_back_after_it_is_mirrored()
+        with fails(1041, "1000 != 6000", self.id()):
+            self.assertEqual(self.town.ada("account")["amount"], 6000)
+
+    def test_a_refused_credit_adds_nothing_to_the_log_of_an_outdated_folder(self) -> None:
+        address = self.town.ada("account")["address"]
+        self.take_image()
+        self.town.keeper("credit", address, "1.00", "--reference=first")
+        self.start_image()
+        status = f"/status?nonce={'00' * 32}"
+        until("it is outdated", lambda: b"outdated" in (self.mint.get(RESERVE, status) or b""))
+        before = newest_record(self.folder / "data/reserve/reserve.sqlite")
+        with self.assertRaises(AssertionError):
+            self.town.keeper("credit", address, "2.00", "--reference=second")
+        self.assertEqual(newest_record(self.folder / "data/reserve/reserve.sqlite"), before)
+
+    def test_a_strangers_payee_does_not_hold_up_a_members_reference(self) -> None:
+        reference = self.town.ada("deposit")["reference"]
+        stranger = Wallet.command_line(self.mint, "stranger")
+        stranger("join", self.town.invite)
+        self.close_the_mint()
+        own = self.folder / "data/reserve/reserve.sqlite"
+        before = newest_record(own)
+        with stranger.begin("cash-out", f"--to={IBANS['cy']}", "--name=Cy") as enrolling:
+            until("the payee is entered", lambda: newest_record(own) != before)
+            enrolling.kill()
+        self.assertEqual(self.town.ada("deposit")["reference"], reference)
+
+
+def newest_record(database: Path) -> object:
+    with closing(sqlite3.connect(f"file:{database}?mode=ro", uri=True)) as log:
+        return log.execute("SELECT number, hash FROM mirror ORDER BY number DESC").fetchone()
