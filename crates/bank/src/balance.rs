@@ -88,9 +88,12 @@ impl Balances {
 
     /// Fails unless the `entries` lead from the opening balance to the closing one. It notes which
     /// of them that includes, and which way their reversals have moved money.
+    ///
+    /// With `is_page`, the balances may be those of the whole statement, and then prove nothing.
     pub fn check(
         self,
         entries: &mut [(Entry, u64)],
+        is_page: bool,
         scale: &Scale,
     ) -> Result<Option<Closing>, String> {
         let Some((date, closing)) = self.closing else { return Ok(None) };
@@ -114,12 +117,14 @@ impl Balances {
             }
             let way = match fits(entries) {
                 [true, true] => Reversal::Unproved,
+                [false, false] if is_page => Reversal::Unproved,
                 [true, false] => Reversal::AsWritten,
                 [false, true] => Reversal::Opposite,
                 [false, false] => {
                     return Err(format!(
                         "the entries of the statement of {date} add up to {}, but its balances \
-                         differ by {}: download it again, with all its entries",
+                         differ by {}: download it again, with all its entries, or see \
+                         \"Money in\" in docs/bank.md if it is one page of several",
                         scale.show(shown),
                         scale.show(change)
                     ));

@@ -36,11 +36,9 @@ pub(crate) struct Booking {
     file_id: String,
     /// Whether it says that it is a batch, or that another message has its details.
     is_batch: bool,
-    /// How many transfers its batches count and do not show.
-    hidden: usize,
-    /// How many transfers the current batch counts, and how many the earlier ones have shown.
+    /// How many transfers the current batch counts, and how many the earlier ones do.
     counted: usize,
-    shown_before: usize,
+    counted_before: usize,
     parts: Vec<Part>,
     part: Part,
 }
@@ -87,13 +85,10 @@ impl Booking {
             "/NtryDtls/Btch/NbOfTxs" => {
                 let bad = |_| format!("{text:?} is no number of transfers");
                 self.counted = text.parse().map_err(bad)?;
-                self.is_batch = self.counted != 1 || self.shown_before > 0;
+                self.is_batch = self.counted != 1 || !self.parts.is_empty();
             }
             "/NtryDtls" => {
-                let shown = self.parts.len() - self.shown_before;
-                let hidden = take(&mut self.counted).saturating_sub(shown);
-                self.hidden = self.hidden.saturating_add(hidden);
-                self.shown_before = self.parts.len();
+                self.counted_before = self.counted_before.saturating_add(take(&mut self.counted));
             }
             "/NtryDtls/TxDtls" if self.parts.len() == ENTRY_TRANSFERS_MAX => {
                 return Err(format!("an entry has more than {ENTRY_TRANSFERS_MAX} transfers"));
@@ -182,8 +177,8 @@ impl Booking {
     fn split(&self, amount: u64, scale: &Scale) -> (Option<Vec<u64>>, Option<String>) {
         let (count, is_credit) = (self.parts.len(), self.is_credit == Some(true));
         let unsplit = |why: String| (None, Some(why));
-        if self.hidden > 0 {
-            let all = self.hidden.saturating_add(count);
+        let all = self.counted_before;
+        if all > count {
             return match (count, all) {
                 (0, 1) => (None, None),
                 _ => {

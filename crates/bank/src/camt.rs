@@ -44,6 +44,7 @@ pub fn read(input: impl BufRead, iban: &str, unit: &Unit) -> Result<History, Bad
         scale: Scale::of(unit),
         has_report: false,
         has_account: false,
+        is_page: false,
         transfers: 0,
         report: Report::default(),
         entries: Vec::new(),
@@ -63,6 +64,8 @@ struct Parser<'a> {
     scale: Scale,
     has_report: bool,
     has_account: bool,
+    /// Whether the file says that it is one page of several.
+    is_page: bool,
     transfers: usize,
     report: Report,
     entries: Vec<Entry>,
@@ -75,6 +78,8 @@ struct Report {
     /// The bank's name for it.
     id: String,
     is_ours: bool,
+    /// Whether it says that it is one page of several.
+    is_page: bool,
     /// How often it has used each reference.
     uses: BTreeMap<String, u32>,
     balances: Balances,
@@ -85,6 +90,9 @@ struct Report {
 
 impl Parser<'_> {
     fn visit(&mut self, element: Element) -> Result<(), String> {
+        if element.path.starts_with("/Document/BkToCstmrStmt/GrpHdr/MsgPgntn") {
+            self.is_page |= tells_of_other_pages(element.path, element.text);
+        }
         let statement = element.path.strip_prefix("/Document/BkToCstmrStmt/Stmt");
         let notification = element.path.strip_prefix("/Document/BkToCstmrDbtCdtNtfctn/Ntfctn");
         let Some(path) = statement.or(notification) else { return Ok(()) };
@@ -96,6 +104,9 @@ impl Parser<'_> {
             "/Acct/Id/IBAN" => {
                 report.is_ours = letters_and_digits(text) == self.iban;
                 self.has_account |= report.is_ours;
+            }
+            "/StmtPgntn/PgNb" | "/StmtPgntn/LastPgInd" => {
+                report.is_page |= tells_of_other_pages(path, text);
             }
             _ if !report.is_ours => {}
             "/Ntry" => self.end_entry(notification.is_some())?,
@@ -129,9 +140,9 @@ impl Parser<'_> {
     }
 
     fn end_report(&mut self) -> Result<(), String> {
-        let Report { balances, mut entries, .. } = take(&mut self.report);
+        let Report { balances, mut entries, is_page, .. } = take(&mut self.report);
         self.has_report = true;
-        self.closings.extend(balances.check(&mut entries, &self.scale)?);
+        self.closings.extend(balances.check(&mut entries, is_page || self.is_page, &self.scale)?);
         self.entries.extend(entries.into_iter().map(|(entry, _)| entry));
         Ok(())
     }
@@ -143,6 +154,15 @@ impl Parser<'_> {
         entries.iter_mut().for_each(|it| it.file = file);
         entries.sort_by_key(Entry::turn);
         History { entries, closing: Closing::latest(closings) }
+    }
+}
+
+/// `path` is that of a child of `MsgPgntn` or `StmtPgntn`.
+fn tells_of_other_pages(path: &str, text: &str) -> bool {
+    match path.rsplit('/').next().unwrap_or_default() {
+        "PgNb" => text.parse().is_ok_and(|number: u32| number > 1),
+        "LastPgInd" => ["false", "0"].contains(&text.to_lowercase().as_str()),
+        _ => false,
     }
 }
 

@@ -173,6 +173,11 @@ impl Entry {
         matches!(&self.transfers[..], [only] if only.text.is_empty() && only.iban.is_empty())
     }
 
+    /// Whether it counts several transfers, and shows none.
+    pub fn is_bare_batch(&self) -> bool {
+        self.is_lump_sum() && self.misfit.is_some() && self.shown.is_empty()
+    }
+
     /// How many transfers it has or shows.
     pub fn size(&self) -> usize {
         self.transfers.len().max(self.shown.len())

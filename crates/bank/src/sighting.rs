@@ -39,7 +39,7 @@ pub enum Likeness {
     /// Only the amount.
     Amount,
     /// The payer's account, which may have paid for several members. Or the purpose, if the credit
-    /// lacks the reversal's end-to-end id.
+    /// lacks the reversal's end-to-end id. Or the member, if it has another.
     Payer,
     /// The member, the text or the payout.
     Purpose,
@@ -90,6 +90,11 @@ impl Sighting {
         }
         let is_members = self.member.is_some() && self.member == credit.member;
         let is_alike = is_members || share(|it| &it.text);
+        // A bank may give its reversal an end-to-end id of its own.
+        if is_members && !agree(&self.end_to_end_id, &credit.end_to_end_id) {
+            let is_same = self.amount == credit.amount && agree(&self.iban, &credit.iban);
+            return is_same.then_some(Likeness::Payer);
+        }
         self.may_concern(credit).then(|| match () {
             () if share(|it| &it.uetr) || share(|it| &it.end_to_end_id) => Likeness::Id,
             () if is_alike && self.end_to_end_id.is_empty() => Likeness::Purpose,

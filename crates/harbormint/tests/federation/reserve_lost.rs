@@ -84,6 +84,21 @@ fn a_closed_mint_gets_a_new_reserve_twice_and_wallets_follow() {
     });
 }
 
+/// Loses the key of a reserve that held 100.00 for `mint`, and has a new one take over.
+fn take_over(local: &mut Local, office: &Office, mint: Address) {
+    let new = lose_the_key(local, &office.shell, &local.ports().reserve().to_string());
+    for operator in 0..3 {
+        insist(local, operator, &format!("replace-reserve {new}"), "Signed").unwrap();
+    }
+    wait_until(|| recover(local, 0, "").is_ok_and(|it| it.contains("which is sealed")));
+    restart(local, 0, 0..3, "");
+    until_all(local, |it| it.pause.is_some());
+    office.keeper("bank DE02120300000000202051 --name Mint --from-records");
+    office.keeper(&format!("credit {mint} 100.00"));
+    (0..3).for_each(|operator| drop(insist(local, operator, "adopt", "Signed").unwrap()));
+    until_all(local, |it| it.pause.is_none());
+}
+
 #[test]
 fn a_new_reserve_pays_no_export_again_and_hands_on_a_cash_out_that_waited() {
     with_charter(4, euros, async |local, member| {
@@ -105,17 +120,7 @@ fn a_new_reserve_pays_no_export_again_and_hands_on_a_cash_out_that_waited() {
             .map(|(amount, payee)| entry(amount, amount, &text(&listed(office, payee))));
         cash_out("30.00", "Waiting");
 
-        let new = lose_the_key(local, shell, &local.ports().reserve().to_string());
-        for operator in 0..3 {
-            insist(local, operator, &format!("replace-reserve {new}"), "Signed").unwrap();
-        }
-        wait_until(|| recover(local, 0, "").is_ok_and(|it| it.contains("which is sealed")));
-        restart(local, 0, 0..3, "");
-        until_all(local, |it| it.pause.is_some());
-        office.keeper("bank DE02120300000000202051 --name Mint --from-records");
-        office.keeper(&format!("credit {} 100.00", Address(member.federation.account())));
-        (0..3).for_each(|operator| drop(insist(local, operator, "adopt", "Signed").unwrap()));
-        until_all(local, |it| it.pause.is_none());
+        take_over(local, office, Address(member.federation.account()));
         wait_until(|| office.keeper("unmatched").matches("holds 30.00").count() == 2);
         send_back();
 
@@ -128,5 +133,29 @@ fn a_new_reserve_pays_no_export_again_and_hands_on_a_cash_out_that_waited() {
         office.keeper(&format!("assign {} {to}", listed(office, "holds 30.00")));
         assert_eq!(office.keeper("unmatched").trim(), "Unmatched: 0.");
         assert!(office.keeper("export tuesday").contains("<NbOfTxs>1</NbOfTxs><CtrlSum>30.00<"));
+    });
+}
+
+#[test]
+fn a_new_reserve_takes_a_true_export_whose_sum_a_statement_has_shown_under_its_id() {
+    with_charter(4, euros, async |local, member| {
+        let office @ Office { shell, address, .. } = &Office::open(local);
+        office.keeper(&format!("credit {address} 100.00"));
+        shell.wallet("ada", "deposit 100.00").unwrap();
+        for (amount, name) in [("30.00", "A"), ("20.00", "B")] {
+            shell.wallet("ada", &format!("cash-out {amount} --to {THEIRS} --name {name}")).unwrap();
+        }
+        office.export("monday");
+        let file = fs::read_to_string(shell.path("monday.xml")).unwrap();
+        let id = &file.split_once("<MsgId>").unwrap().1[..35];
+        take_over(local, office, Address(member.federation.account()));
+        wait_until(|| office.keeper("unmatched").matches(" holds ").count() == 2);
+
+        let words = format!("<AddtlNtryInf>Batch {id}</AddtlNtryInf></Ntry>");
+        write_statement(shell, "50.00", &entry("-50", "A", "").replace("</Ntry>", &words));
+        office.keeper("import 053.xml");
+        office.keeper("resume-exports monday.xml");
+        assert!(office.keeper("reconcile 053.xml").contains("with 0.00 EUR to spare"));
+        assert_eq!(office.keeper("unmatched").trim(), "Unmatched: 0.");
     });
 }

@@ -36,7 +36,7 @@ impl Book {
 
     /// The one rule: whom to credit, or every reason to list the transfer.
     fn verdict(&self, arrival: &Arrival, is_reversed: bool) -> Result<Result<Account, String>> {
-        let Arrival { entry, transfer, members, payouts, sighting, doubt } = arrival;
+        let Arrival { entry, transfer, members, payouts, sighting, doubt, .. } = arrival;
         // A payout that came back goes to the member's own account, or it would be paid out again.
         let objection = match (&payouts[..], members.len()) {
             ([], _) if arrival.is_undoing() => Some(

@@ -1,4 +1,4 @@
-//! Money that has left. A payout is booked whenever a debit first names it, and other debits are listed.
+//! Money that has left. A payout is booked whenever a debit first names it and has its amount, and other debits are listed.
 
 use harbormint_bank::{
     Payout, Reversal,
@@ -17,21 +17,22 @@ use crate::book::Book;
 
 const PAID_TWICE: &str =
     "its payout was booked or cancelled before, so it may have been paid twice";
+const OTHER_AMOUNT: &str = "it names a payout, but has another amount, so nothing is booked";
+const SETTLED: &str = "it may reverse a credit, but is part of a debit that you have settled, so nothing is taken back";
 
 impl Book {
-    /// With `is_detail`, it is part of a sum that was entered before.
     pub(super) fn debit(
         &mut self,
         item: &str,
         arrival: &Arrival,
-        is_detail: bool,
         tally: &mut Tally,
     ) -> Result<Fate> {
-        let Arrival { entry, transfer, members, payouts, sighting, doubt } = arrival;
+        let Arrival { entry, transfer, members, sighting, doubt, sum, .. } = arrival;
+        let payouts = &payouts_made(arrival);
         let (mut booked, mut is_again) = (0, false);
         for Payout { id, .. } in payouts {
             // A notification may show the parts of a sum under other bank references.
-            let is_part = is_detail || entry.is_notification && !arrival.is_undoing();
+            let is_part = sum.is_some() || entry.is_notification && !arrival.is_undoing();
             let is_part = is_part && self.take_from_sum(id, &entry.date)?;
             match self.advance(id, Event::Debit)? {
                 State::Booked if is_part => {}
@@ -46,14 +47,21 @@ impl Book {
         }
         let is_understood = doubt.is_none() && entry.misfit.is_none();
         let is_unproved = entry.reversal == Some(Reversal::Unproved);
+        let may_undo = arrival.is_undoing() || !members.is_empty();
+        let is_settled = sum.is_some_and(|it| it.is_settled);
         let reason = match &payouts[..] {
-            [] if arrival.is_undoing() || !members.is_empty() => {
+            [] if !arrival.payouts.is_empty() => OTHER_AMOUNT.into(),
+            [] if may_undo && is_settled => {
+                self.open_reversal(item, sighting, false)?;
+                SETTLED.into()
+            }
+            [] if may_undo => {
                 let is_certain = arrival.is_undoing() && !(is_unproved && entry.is_credit);
                 self.reverse(item, arrival, is_certain && is_understood)?
             }
             [] => "it is no payout that the reserve knows".into(),
             // If the payout has come back meanwhile, this takes that money again.
-            [payout] if is_again => {
+            [payout] if is_again && !is_settled && !self.is_second_sight(arrival, payout)? => {
                 let is_certain = !is_unproved
                     && (arrival.is_undoing() || self.has_shown(entry, sighting, payout)?);
                 self.open_reversal(item, sighting, is_certain && is_understood)?;
@@ -72,16 +80,17 @@ impl Book {
     /// Books the open payouts that a file names in the known debit `item`, and counts them.
     pub(super) fn book_late(&self, item: &str, arrival: &Arrival) -> Result<u64> {
         let mut booked = 0;
-        for payout in &arrival.payouts {
+        let payouts = payouts_made(arrival);
+        for payout in &payouts {
             let is_open = self.advance(&payout.id, Event::Debit)?.is_open();
             booked += u64::from(is_open);
             if is_open && is_sum(arrival) {
                 self.note_in_sum(&payout.id, &arrival.entry.date)?;
             }
         }
-        if booked > 0 && total(&arrival.payouts) == arrival.transfer.amount.0.into() {
+        if booked > 0 && total(&payouts) == arrival.transfer.amount.0.into() {
             self.decide(item, Some(Decision::Booked))?;
-            self.close_reversal(item)?;
+            self.clear_of_doubt(item)?;
         }
         Ok(booked)
     }
@@ -126,9 +135,15 @@ impl Book {
             self.note_in_sum(&payout.id, &item.date)?;
         }
         if !payouts.is_empty() {
-            self.close_reversal(id)?;
+            self.clear_of_doubt(id)?;
         }
         self.decide(id, Some(Decision::Booked)).map(|()| Outcome::Done)
+    }
+
+    /// A debit that has made an open payout is no reversal, and repeats no other debit.
+    fn clear_of_doubt(&self, id: &str) -> Result<()> {
+        self.close_reversal(id)?;
+        self.item(id)?.map_or(Ok(()), |it| self.put_item(&Item { may_repeat: Some(false), ..it }))
     }
 
     /// A debit that may have made `payout`, although it does not name it. To dismiss one says nothing of that.
@@ -156,6 +171,15 @@ impl Book {
         let delete = "DELETE FROM bank_summed WHERE payout = ? AND date = ?";
         Ok(self.tables.0.prepare_cached(delete)?.execute([payout, date])? > 0)
     }
+}
+
+/// The payouts that this debit names and has the amount of. A fee may name a payout too.
+fn payouts_made(Arrival { entry, transfer, payouts, .. }: &Arrival) -> Vec<Payout> {
+    let amount = u128::from(transfer.amount.0);
+    let is_shown = |payout: &&Payout| entry.shown.iter().any(|it| it.amount == payout.amount);
+    let is_whole = total(payouts) == amount;
+    let made = Vec::from_iter(payouts.iter().filter(|it| is_whole || is_shown(it)).cloned());
+    if total(&made) <= amount { made } else { Vec::new() }
 }
 
 /// Whether this debit has more in it than one payout.

@@ -19,6 +19,7 @@ const PART: &str = "it is part of a sum that was settled or reversed, so it may 
 const LOOK_ALIKE: &str = "another file had a transfer like it, under another bank reference";
 
 /// A transfer, with what the books know of it.
+#[derive(Clone)]
 pub(super) struct Arrival<'a> {
     pub entry: &'a Entry,
     pub transfer: &'a Transfer,
@@ -30,6 +31,16 @@ pub(super) struct Arrival<'a> {
     pub sighting: Sighting,
     /// Why it may be a second sight of another transfer.
     pub doubt: Option<&'static str>,
+    /// The sum that was entered before, if this is one of the transfers that take its place.
+    pub sum: Option<Sum<'a>>,
+}
+
+/// An item that a later file has the details of.
+#[derive(Clone, Copy)]
+pub(super) struct Sum<'a> {
+    pub item: &'a str,
+    /// Whether the keeper has decided about it, and so may have settled it by hand.
+    pub is_settled: bool,
 }
 
 /// What has become of a new transfer.
@@ -94,7 +105,7 @@ impl Book {
         let is_credit = self.is_money_in(entry, &arrivals)?;
         let Some((date, amount, lump_sum)) = known else {
             self.note_stated(id, entry)?;
-            return self.enter_new(id, entry, is_credit, arrivals, false, tally);
+            return self.enter_new(id, entry, is_credit, arrivals, tally);
         };
         let is_proved = matches!(entry.reversal, Some(Reversal::AsWritten | Reversal::Opposite));
         let is_same_amount =
@@ -109,13 +120,14 @@ impl Book {
         let is_credit = amount == signed(true);
         let lump_sum = lump_sum.filter(|_| !entry.is_lump_sum());
         if let Some(item) = &lump_sum
-            && self.retire_sum(item, is_credit)?
+            && let Some(sum) = self.retire_sum(item, is_credit)?
         {
+            arrivals.iter_mut().for_each(|it| it.sum = Some(sum));
             // The reversal of a sum cannot be set against its transfers.
             if self.item(item)?.is_some_and(|it| it.reason.contains(REVERSED)) {
                 arrivals.iter_mut().for_each(|it| it.doubt = Some(PART));
             }
-            return self.enter_new(id, entry, is_credit, arrivals, true, tally);
+            return self.enter_new(id, entry, is_credit, arrivals, tally);
         }
         let mut transfers = Vec::new();
         let items = self.recognize(account, id, entry, is_credit, &arrivals)?;
@@ -137,14 +149,12 @@ impl Book {
         self.enter(account, id, &Entry { amount, transfers, ..entry.clone() }, Some(doubt), tally)
     }
 
-    /// With `is_detail`, these transfers take the place of a sum that was entered before.
     fn enter_new(
         &mut self,
         id: [u8; 32],
         entry: &Entry,
         is_credit: bool,
         arrivals: Vec<Arrival>,
-        is_detail: bool,
         tally: &mut Tally,
     ) -> Result<()> {
         let mut lump_sum = None;
@@ -157,7 +167,7 @@ impl Book {
             }
             let fate = match is_credit {
                 true => self.credit(&item, &arrival)?,
-                false => self.debit(&item, &arrival, is_detail, tally)?,
+                false => self.debit(&item, &arrival, tally)?,
             };
             // One that is listed is recorded too, since the keeper may assign it.
             self.record_sighting(id, &item, entry, is_credit, &arrival.sighting)?;
@@ -198,14 +208,16 @@ impl Book {
     }
 
     /// Makes way for the transfers of the sum `item`, unless the keeper has disposed of its money.
-    fn retire_sum(&mut self, item: &str, is_credit: bool) -> Result<bool> {
-        match (self.decision(item)?, is_credit) {
+    fn retire_sum<'a>(&mut self, item: &'a str, is_credit: bool) -> Result<Option<Sum<'a>>> {
+        let decision = self.decision(item)?;
+        match (decision, is_credit) {
             (Some(None), true) => drop(self.settle(item, Decision::Dismiss)?),
-            (_, true) | (Some(Some(Decision::Assign(_))), false) => return Ok(false),
+            (_, true) | (Some(Some(Decision::Assign(_))), false) => return Ok(None),
             (_, false) => self.decide(item, Some(Decision::Booked))?,
         }
         self.close_reversal(item)?;
-        self.forget_sighting(item).map(|()| true)
+        self.forget_sighting(item)?;
+        Ok(Some(Sum { item, is_settled: decision.flatten().is_some() }))
     }
 
     fn arrival<'a>(
@@ -220,7 +232,7 @@ impl Book {
         for part in entry.shown.iter().chain([transfer]) {
             self.recall(part)?;
         }
-        if !entry.is_credit && entry.reversal.is_none() {
+        if !entry.is_credit && entry.reversal.is_none() && !entry.is_bare_batch() {
             let parts =
                 if entry.shown.is_empty() { std::slice::from_ref(transfer) } else { &entry.shown };
             parts.iter().try_for_each(|it| self.inherit(it))?;
@@ -237,7 +249,7 @@ impl Book {
             _ => (None, ""),
         };
         let sighting = Sighting::new(entry, transfer, member, payout);
-        Ok(Arrival { entry, transfer, members, payouts, sighting, doubt })
+        Ok(Arrival { entry, transfer, members, payouts, sighting, doubt, sum: None })
     }
 
     /// Where no balances tell, a reversal that may undo a credit is taken to have done so.

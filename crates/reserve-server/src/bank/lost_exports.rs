@@ -58,11 +58,19 @@ impl Book {
         for transfer in transfers.iter().filter(|it| self.own_id(it).is_none()) {
             let id = self.foreign_id(transfer);
             let known = id.as_ref().map_or(Ok(None), |it| self.payout(it))?;
-            if id.is_none() || known.is_some_and(|it| it.0.amount != transfer.amount) {
+            let is_edited = match known {
+                Some((known, _)) => known.amount != transfer.amount && !self.is_guessed(&known)?,
+                None => id.is_none(),
+            };
+            if is_edited {
                 return Ok(refused("this reserve has not written that file, or it was edited"));
             }
         }
-        let enter = |it| self.recall(it).and_then(|()| self.inherit(it));
+        let enter = |it| {
+            self.recall(it)?;
+            self.correct_guess(it)?;
+            self.inherit(it)
+        };
         transfers.iter().try_for_each(enter).map(|()| Outcome::Done)
     }
 

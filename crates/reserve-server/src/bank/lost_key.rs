@@ -48,6 +48,27 @@ impl Book {
         }
     }
 
+    /// Whether `payout` is known only by a debit with no payee, which may be a sum or a fee.
+    pub(super) fn is_guessed(&self, payout: &Payout) -> Result<bool> {
+        Ok(payout.payee.iban.is_empty() && self.debited_for(payout)?.is_none())
+    }
+
+    /// Gives a guessed payout the amount that it has in its pain.001 file, as `transfer`.
+    pub(super) fn correct_guess(&mut self, transfer: &Transfer) -> Result<()> {
+        let known = self.foreign_id(transfer).map_or(Ok(None), |it| self.payout(&it))?;
+        let Some((known, _)) = known.filter(|it| it.0.amount != transfer.amount) else {
+            return Ok(());
+        };
+        let (id, amount) = (known.id.clone(), transfer.amount);
+        // A smaller debit has not made it, so it is inherited anew.
+        if known.amount < amount {
+            self.tables.write("DELETE FROM bank_inherited WHERE id = ?", [&id])?;
+            return self.tables.write("DELETE FROM bank_payouts WHERE id = ?", [&id]);
+        }
+        let update = "UPDATE bank_payouts SET amount = ?, payout = ? WHERE id = ?";
+        self.tables.write(update, (amount.0, json(&Payout { amount, ..known }), id))
+    }
+
     /// The id of `transfer` that the former reserve may have made.
     pub(super) fn foreign_id(&self, transfer: &Transfer) -> Option<String> {
         if !self.is_successor()
@@ -62,16 +83,16 @@ impl Book {
         ids.pop_first().filter(|_| ids.is_empty())
     }
 
-    /// The inherited payouts that no account is debited for, with or without those that the keeper has dismissed.
-    pub(super) fn inherited(&self, with_dismissed: bool) -> Result<Vec<Payout>> {
+    /// The inherited payouts that no account is debited for, and that the keeper has not dismissed.
+    pub(super) fn inherited(&self) -> Result<Vec<Payout>> {
         let query = "SELECT payout FROM bank_inherited JOIN bank_payouts USING (id)
-                     WHERE source IS NULL AND is_dismissed <= ? AND state != 'cancelled'";
-        self.json_rows(query, [with_dismissed])
+                     WHERE source IS NULL AND NOT is_dismissed AND state != 'cancelled'";
+        self.json_rows(query, ())
     }
 
     /// Debits what the keeper sends back, if the former reserve has paid that.
     pub(super) fn cover_sent_back(&mut self) -> Result<()> {
-        let payouts = self.inherited(true)?;
+        let payouts = self.inherited()?;
         if payouts.is_empty() {
             return Ok(());
         }
@@ -96,7 +117,7 @@ impl Book {
     /// redemptions, and of two addresses that fit, the one that got there earlier was paid.
     pub(super) fn cover_cash_outs(&mut self) -> Result<()> {
         let mut groups = BTreeMap::<String, Vec<Payout>>::new();
-        for payout in self.inherited(false)? {
+        for payout in self.inherited()? {
             groups.entry(source_name(&payout.id).into()).or_default().push(payout);
         }
         if groups.is_empty() {

@@ -81,6 +81,11 @@ pub(crate) const SCHEMA: &str = "
     ) STRICT, WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS bank_reversals_by_amount ON bank_reversals (amount);
     CREATE INDEX IF NOT EXISTS bank_reversals_by_member ON bank_reversals (member);
+    CREATE TABLE IF NOT EXISTS bank_withheld (
+        reversal TEXT NOT NULL,
+        item TEXT NOT NULL,
+        PRIMARY KEY (reversal, item)
+    ) STRICT, WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS bank_stated (
         id BLOB PRIMARY KEY,
         is_in_balance INTEGER NOT NULL,
@@ -205,7 +210,7 @@ impl Book {
             without_payee: self.without_payee(1000)?,
             waiting_debits: self.waiting_debits()?,
             is_successor: self.is_successor(),
-            inherited: self.inherited(false)?.into_iter().take(1000).collect(),
+            inherited: self.inherited()?.into_iter().take(1000).collect(),
         })
     }
 

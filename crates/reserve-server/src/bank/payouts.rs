@@ -81,10 +81,15 @@ impl Book {
     }
 
     /// The payouts that `transfer` of `entry` makes or brings back.
-    ///
+    pub(super) fn payouts_named(&self, entry: &Entry, transfer: &Transfer) -> Result<Vec<Payout>> {
+        let payouts = self.payouts_fitting(entry, transfer)?;
+        // Several transfers are not one payout, whatever they add up to.
+        Ok(if entry.is_bare_batch() && payouts.len() == 1 { Vec::new() } else { payouts })
+    }
+
     /// An export's id is that of its first payout, and a bank may repeat it beside any other. So
     /// the places are tried from the surest on, until the payouts in one add up to the transfer.
-    pub(super) fn payouts_named(&self, entry: &Entry, transfer: &Transfer) -> Result<Vec<Payout>> {
+    fn payouts_fitting(&self, entry: &Entry, transfer: &Transfer) -> Result<Vec<Payout>> {
         let parts = || [transfer].into_iter().chain(&entry.shown);
         let sure = self.payouts_with(parts().flat_map(|it| pain::ids_in(&it.end_to_end_id)))?;
         let ids = || parts().flat_map(|it| &it.ids).flat_map(|it| pain::ids_in(it));
@@ -116,7 +121,8 @@ impl Book {
         let alone = Vec::from_iter(file.chunks(1).filter(|it| fits(it)));
         Ok(match alone[..] {
             _ if fits(&file) => file.clone(),
-            [only] if sure.is_empty() => only.to_vec(),
+            // Without its payee, it may be the sum of others.
+            [only] if sure.is_empty() && !transfer.iban.is_empty() => only.to_vec(),
             _ => named,
         })
     }

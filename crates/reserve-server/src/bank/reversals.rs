@@ -5,6 +5,7 @@
 //! their account. A reversal that finds no credit to undo stays open, and meets the next.
 
 use harbormint_bank::{
+    Transfer,
     orders::{Decision, Item, Outcome},
     sighting::{Likeness, Sighting},
 };
@@ -36,6 +37,8 @@ pub(super) struct Candidate {
     item: String,
     /// Whether it is listed for another reversal, which may be its own.
     is_taken: bool,
+    /// Whether it is listed as what may be a second sight of another.
+    may_repeat: bool,
     /// Who has got it, and by which cause in the journal. `None` while it is listed or sent back.
     holder: Option<(Account, &'static str)>,
 }
@@ -48,6 +51,14 @@ impl Book {
         arrival: &Arrival,
         is_certain: bool,
     ) -> Result<String> {
+        let mut arrival = arrival.clone();
+        // The bank may have added its charges to what it takes back.
+        if let [only] = &arrival.entry.shown[..]
+            && !arrival.entry.is_lump_sum()
+            && only.amount > Amount::ZERO
+        {
+            arrival.sighting.amount = only.amount;
+        }
         self.open_reversal(item, &arrival.sighting, is_certain)?;
         let verb = if is_certain { "reverses" } else { "may reverse" };
         let open = match arrival.sighting.member {
@@ -56,7 +67,55 @@ impl Book {
             }
             None => format!("it {verb} a credit, which is not taken back"),
         };
-        Ok(self.take_back(item, arrival, is_certain)?.unwrap_or(open))
+        Ok(match self.take_back(item, &arrival, is_certain)? {
+            Some(outcome) => outcome,
+            None if arrival.entry.is_lump_sum() && self.withhold_batch(item, &arrival)? => {
+                outcome(None, false)
+            }
+            None => open,
+        })
+    }
+
+    /// Lists the transfers of the batch that the bare reversal `item` has the sum of. Returns whether it could.
+    fn withhold_batch(&mut self, item: &str, arrival: &Arrival) -> Result<bool> {
+        let mut is_any = false;
+        for (sighting, id) in self.batch_like(arrival.entry)? {
+            if let Some(credit) = self.candidate(Likeness::Amount, sighting, id)? {
+                let template = self.item_for(&credit.item, arrival, true, REVERSED.into())?;
+                is_any |= self.undo(item, &credit, template, false)?;
+            }
+        }
+        if is_any {
+            self.open_reversal(item, &arrival.sighting, false)?;
+        }
+        Ok(is_any)
+    }
+
+    /// Sets the details `item` of a sum against a credit that this sum has withheld, unless another is more alike.
+    fn take_withheld(
+        &mut self,
+        item: &str,
+        arrival: &Arrival,
+        others: &[Candidate],
+        is_certain: bool,
+    ) -> Result<Option<String>> {
+        let Some(sum) = arrival.sum else { return Ok(None) };
+        let least = others.iter().filter(|it| !it.is_taken).map(|it| it.likeness).max();
+        for (credit, id) in self.withheld_by(sum.item)? {
+            let (likeness, decision) = (arrival.sighting.likeness(&credit), self.decision(&id)?);
+            let is_withheld = matches!(decision, Some(None | Some(Decision::Dismiss)));
+            if is_withheld && likeness.is_some() && likeness >= least {
+                let delete = "DELETE FROM bank_withheld WHERE reversal = ? AND item = ?";
+                self.tables.write(delete, [sum.item, &id])?;
+                let is_certain = is_certain && likeness >= Some(Likeness::Purpose);
+                match is_certain {
+                    true => self.settle(&id, Decision::Dismiss).and(self.close_reversal(item))?,
+                    false => self.open_reversal(item, &arrival.sighting, false)?,
+                }
+                return Ok(Some(outcome(credit.member, is_certain)));
+            }
+        }
+        Ok(None)
     }
 
     /// Undoes the earlier credit that the open reversal `item` is most like, and says so.
@@ -67,6 +126,17 @@ impl Book {
         is_certain: bool,
     ) -> Result<Option<String>> {
         let mut credits = self.credits_like(&arrival.sighting)?;
+        if let Some(outcome) = self.take_withheld(item, arrival, &credits, is_certain)? {
+            return Ok(Some(outcome));
+        }
+        // To undo what only repeats a credit would leave that credit with its member.
+        if credits.iter().any(|it| it.may_repeat)
+            && credits.iter().any(|it| it.holder.is_some() && it.likeness > Likeness::Amount)
+        {
+            credits.retain(|it| !it.may_repeat);
+            // If it is no repeat, this may be its reversal, which no later credit makes up for.
+            self.open_reversal(item, &arrival.sighting, false)?;
+        }
         if credits.iter().any(|it| !it.is_taken && it.likeness > Likeness::Amount) {
             credits.retain(|it| !it.is_taken);
         }
@@ -86,7 +156,7 @@ impl Book {
         for credit in &credits {
             let is_certain = is_certain && !credit.is_taken;
             let template = self.item_for(&credit.item, arrival, true, REVERSED.into())?;
-            if self.undo(credit, template, is_certain)? {
+            if self.undo(item, credit, template, is_certain)? {
                 match is_alike && (is_certain || credit.holder.is_some()) {
                     true => self.close_reversal(item)?,
                     // Its true credit may be yet to come.
@@ -107,7 +177,7 @@ impl Book {
         for credit in self.credits_like(&sighting)? {
             let template = Item { id: credit.item.clone(), is_credit: true, ..item.clone() };
             if credit.holder.is_some_and(|it| it.0 == member)
-                && self.undo(&credit, template, true)?
+                && self.undo(&item.id, &credit, template, true)?
             {
                 self.close_reversal(&item.id)?;
                 return self
@@ -132,11 +202,13 @@ impl Book {
             self.tables.0.prepare_cached(query)?.query_map(values, row)?.collect::<Result<_>>()?;
         let ranked = open.iter().map(|it| (it.0.likeness(credit), it.3, it));
         let best = ranked.max_by_key(|&(likeness, is_undecided, _)| (likeness, is_undecided));
-        if let Some((likeness, is_undecided, (_, reversal, is_certain, _))) = best
+        if let Some((likeness, is_undecided, (sighting, reversal, is_certain, _))) = best
             && likeness >= Some(Likeness::Purpose)
         {
             // A credit in doubt may be a second sight of one that the member has already.
+            // If it is not, the reversal is its own, and must not take a later one unseen.
             if doubt.is_some() {
+                self.open_reversal(reversal, sighting, false)?;
                 return Ok(Meeting::Perhaps);
             }
             self.close_reversal(reversal)?;
@@ -181,22 +253,41 @@ impl Book {
         let mut found = Vec::new();
         for (sighting, item) in self.credits_near(reversal)? {
             let Some(likeness) = reversal.likeness(&sighting) else { continue };
-            let holder = match self.decision(&item)? {
-                None => sighting.member.map(|it| (it, "entry")),
-                Some(Some(Decision::Assign(member))) => Some((member, "settled")),
-                Some(None | Some(Decision::SendBack)) => None,
-                Some(Some(Decision::Dismiss | Decision::Booked)) => continue,
-            };
-            let is_taken = holder.is_none()
-                && self.item(&item)?.is_some_and(|it| it.reason.contains(REVERSED));
-            found.push(Candidate { likeness, sighting, item, is_taken, holder });
+            found.extend(self.candidate(likeness, sighting, item)?);
         }
         Ok(found)
     }
 
-    /// Takes `credit` off the books if `is_certain`, and otherwise lists it as `template`. Returns whether it could.
-    fn undo(&mut self, credit: &Candidate, template: Item, is_certain: bool) -> Result<bool> {
+    /// `None` if the credit `item` is undone or dismissed.
+    fn candidate(
+        &self,
+        likeness: Likeness,
+        sighting: Sighting,
+        item: String,
+    ) -> Result<Option<Candidate>> {
+        let holder = match self.decision(&item)? {
+            None => sighting.member.map(|it| (it, "entry")),
+            Some(Some(Decision::Assign(member))) => Some((member, "settled")),
+            Some(None | Some(Decision::SendBack)) => None,
+            Some(Some(Decision::Dismiss | Decision::Booked)) => return Ok(None),
+        };
+        let listed = self.item(&item)?.filter(|_| holder.is_none());
+        let is_taken = listed.as_ref().is_some_and(|it| it.reason.contains(REVERSED));
+        let may_repeat = listed.is_some_and(|it| it.may_repeat == Some(true));
+        Ok(Some(Candidate { likeness, sighting, item, is_taken, may_repeat, holder }))
+    }
+
+    /// Takes `credit` off the books if `is_certain`, and otherwise lists it as `template` for `reversal`. Returns whether it could.
+    fn undo(
+        &mut self,
+        reversal: &str,
+        credit: &Candidate,
+        template: Item,
+        is_certain: bool,
+    ) -> Result<bool> {
         let (id, amount) = (&credit.item, credit.sighting.amount);
+        let transfer = Transfer { amount, ..template.transfer };
+        let template = Item { transfer, shown: Vec::new(), ..template };
         let item = Item {
             reason: REVERSED.into(),
             may_repeat: Some(false),
@@ -217,13 +308,18 @@ impl Book {
             (None, false) => self.decide(id, None).and_then(|()| self.stop_awaiting(id))?,
             (Some(_), _) => self.decide(id, Some(Decision::Dismiss))?,
         }
-        if credit.holder.is_some() && !is_certain {
-            // Each name takes one credit in the journal, and one decision.
-            let withheld = long_code(self.secret_hash("withheld", id));
-            self.copy_sighting(id, &withheld)?;
-            self.list(&Item { id: withheld, ..item })?;
+        if is_certain {
+            return Ok(true);
         }
-        Ok(true)
+        let mut withheld = id.clone();
+        if credit.holder.is_some() {
+            // Each name takes one credit in the journal, and one decision.
+            withheld = long_code(self.secret_hash("withheld", id));
+            self.copy_sighting(id, &withheld)?;
+            self.list(&Item { id: withheld.clone(), ..item })?;
+        }
+        let insert = "REPLACE INTO bank_withheld VALUES (?, ?)";
+        self.tables.write(insert, [reversal, &withheld]).map(|()| true)
     }
 
     /// Undoes the credit that has this `cause` under its own reference, so that the journal shows it for what it is.

@@ -70,6 +70,8 @@ impl Book {
             return (0..).zip(arrivals).map(adopt).collect();
         }
         if entry.is_lump_sum() && earlier.len() > 1 {
+            let update = "UPDATE bank_sightings SET report = ?1 WHERE entry = ?2 AND report != ?1";
+            self.tables.write(update, (entry.file, id))?;
             return Ok(vec![Some(self.item_name(id, entry, 0))]);
         }
         let sightings = Vec::from_iter(arrivals.iter().map(|it| it.sighting.clone()));
@@ -125,6 +127,42 @@ impl Book {
         let member = debit.member.map(|it| it.0);
         let values = (signed(debit.amount.0, false), member, entry.file, &payout.id);
         self.tables.0.prepare_cached(query)?.exists(values)
+    }
+
+    /// Whether this debit is the one of `payout` that the other kind of file has shown for its day.
+    ///
+    /// Had there been two on that day, the statement would show both.
+    pub(super) fn is_second_sight(&self, debit: &Arrival, payout: &Payout) -> Result<bool> {
+        let Arrival { entry, sighting, doubt, sum, .. } = debit;
+        if doubt.is_none() || sum.is_some() || debit.is_undoing() {
+            return Ok(false);
+        }
+        let query = "SELECT 1 FROM bank_sightings
+                     WHERE amount = ? AND member IS ? AND date = ? AND sighting ->> 'payout' = ?
+                     AND sighting ->> 'is_notification' != ?";
+        let (amount, member) = (signed(sighting.amount.0, false), sighting.member.map(|it| it.0));
+        let values = (amount, member, &entry.date, &payout.id, entry.is_notification);
+        Ok(self.tables.0.prepare_cached(query)?.exists(values)?
+            && !self.has_shown(entry, sighting, payout)?)
+    }
+
+    /// The transfers of the one batch of credits that has the amount of `reversal` and is not later.
+    pub(super) fn batch_like(&self, reversal: &Entry) -> Result<Vec<(Sighting, String)>> {
+        let query = "
+            WITH batches AS (
+                SELECT id FROM bank_entries WHERE amount = ? AND date <= ?
+                AND (SELECT count(*) FROM bank_sightings WHERE entry = id) > 1
+            )
+            SELECT sighting, item FROM bank_sightings JOIN batches ON entry = id
+            WHERE (SELECT count(*) FROM batches) = 1";
+        let mut query = self.tables.0.prepare_cached(query)?;
+        query.query_map((reversal.amount.0, &reversal.date), with_item)?.collect()
+    }
+
+    /// The credits that are listed for the item `reversal`.
+    pub(super) fn withheld_by(&self, reversal: &str) -> Result<Vec<(Sighting, String)>> {
+        let query = "SELECT sighting, item FROM bank_withheld JOIN bank_sightings USING (item) WHERE reversal = ?";
+        self.tables.0.prepare_cached(query)?.query_map([reversal], with_item)?.collect()
     }
 
     /// The credits with the amount of `reversal` that have its member or payer, or else any. The latest is first.

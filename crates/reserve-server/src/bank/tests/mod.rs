@@ -1,4 +1,5 @@
 mod history;
+mod two_readings;
 
 use harbormint_bank::{Entry, Transfer, camt, orders::Decision};
 use harbormint_crypto::ed25519::SigningKey;
