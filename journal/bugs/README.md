@@ -425,9 +425,14 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1038](bug-1038-restore-strands-a-cash-out.md): a whole restore stranded a cash-out that was under way.
 - [1039](bug-1039-new-disks-lose-the-mirror.md): replacing guardians' disks one at a time destroyed the only mirror.
 - [1040](bug-1040-restore-misses-moved-guardians.md): a restore missed guardians that had moved, and advised `--accept-loss`.
-- [1041](bug-1041-entries-made-alone.md): entries that were made alone passed for confirmed, and reached no guardian.
+- [1041](bug-1041-entries-made-alone.md): entries that were made alone passed for confirmed, and reached no guardian. **Partly mended.**
 - [1042](bug-1042-books-of-a-restored-folder.md): the keeper could not read a restored folder's books before confirming it.
 - [1043](bug-1043-restore-asks-the-former-witness.md): a restore asked only the former witness, and called itself whole. **Partly mended.**
+- [1044](bug-1044-export-made-alone.md): an image exported again what the reserve had exported alone.
+- [1045](bug-1045-refused-credit-forks-the-log.md): a refused credit forked the log of an outdated folder.
+- [1046](bug-1046-one-payee-holds-up-all.md): one stranger's payee kept all members from their references.
+- [1047](bug-1047-free-lines-in-the-journal.md): a stranger's enrolments grow the journal, even with a fee. **Open.**
+- [1048](bug-1048-drawer-from-before-the-upgrade.md): an undo from an earlier drawer lowers the drawer of a teller of 0.5. **Open.**
 - [1060](bug-1060-reversal-is-credited.md): a reversed transfer was credited, once or twice.
 - [1061](bug-1061-batch-goes-to-one-member.md): a batch went to one member, or lost all its payers.
 - [1062](bug-1062-made-payout-stays-open.md): a payout that the bank had made stayed open, and `cancel` paid it again.
@@ -441,6 +446,15 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1070](bug-1070-full-export-hides-the-rest.md): a full export did not tell that more waited.
 - [1071](bug-1071-spent-credit-is-not-undone.md): a reversed credit stays with a member who has paid since. **Open.**
 - [1072](bug-1072-small-cash-outs-cost-the-keeper.md): many small cash-outs cost the keeper the bank's charges. **Open.**
+- [1073](bug-1073-debit-books-the-wrong-payout.md): a fee, or the sum of other payouts, booked a payout that the bank had rejected.
+- [1074](bug-1074-details-reverse-again.md): the details of a bare reversal took a second credit.
+- [1075](bug-1075-reversal-beside-a-look-alike.md): a reversal was taken for certain beside a credit that may be a repeat.
+- [1076](bug-1076-repeated-debit-takes-the-refund.md): a second sight of a payout's debit took its refund away.
+- [1077](bug-1077-reversal-misses-its-credit.md): a reversal with a charge, an id of its own or only a batch's sum left its credit with the member.
+- [1078](bug-1078-lost-key-misreads-old-payouts.md): after a lost key a true export was refused, and a later send-back vanished.
+- [1079](bug-1079-booked-debit-is-not-counted.md): `reconcile` passed a short bank after `book`.
+- [1080](bug-1080-sound-files-are-held-back.md): a batch that fits was listed, and a statement's pages were refused.
+- [1081](bug-1081-reversal-takes-the-earlier-credit.md): a reversal undoes an equal credit of a few days before, and its own is listed. **Open.**
 - [1090](bug-1090-order-is-paid-twice-after-a-restore.md): a restored shop takes a second payment for one order.
 - [1091](bug-1091-failed-transfer-is-paid-after-a-restore.md): a restored shop pays a refund or payout that had failed.
 - [1092](bug-1092-refunds-exceed-their-order-after-a-restore.md): after a restore, refunds exceed their order.
@@ -468,6 +482,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1130](bug-1130-deposit-prints-two-objects.md): `deposit --wait --json` prints two objects.
 - [1131](bug-1131-too-many-notes-to-pay.md): the library cannot pay an amount that takes over about 7,500 notes.
 - [1132](bug-1132-update-outgrows-its-readers.md): after many rotations, a mint update no longer helps an offline payee. **Partly mended.**
+- [1133](bug-1133-history-misses-unpaid-notes.md): the history missed notes that an overdrawn mint could not reissue.
 - [1150](bug-1150-backup-replaces-a-later-one.md): a backup replaces a later one.
 - [1151](bug-1151-shop-backup-replaces-any-file.md): `shop backup` replaces any file.
 - [1152](bug-1152-backup-misses-a-links-target.md): a backup replaces a symbolic link, and misses its target.
