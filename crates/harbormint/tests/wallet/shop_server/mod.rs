@@ -3,6 +3,7 @@
 mod books;
 pub mod copies;
 mod going_back;
+mod idle_image;
 mod open_bugs;
 mod restores;
 mod seeded_day;
