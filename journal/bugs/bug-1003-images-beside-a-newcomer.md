@@ -1,6 +1,6 @@
 # Bug 1003: founders' images opened although an added guardian had later receipts
 
-**Mended as far as the histories differ.** A separate test of changing a running mint found it on `8c260d9b`.
+**Mended, but for bugs [1016](bug-1016-gateway-overwrites-its-proof.md) and [1017](bug-1017-earlier-restart.md), and while nobody who knows of the change is heard.** A separate test of changing a running mint found it on `8c260d9b`.
 Four founders and the reserve started from disk images of before a fifth guardian was added. They opened, and a token paid twice. If the fifth was running, that was a race.
 
 ## The cause
@@ -34,6 +34,9 @@ The first must open, since every guardian is up on its true disk, and the mint p
 A newcomer whose messages are late by more than any fixed wait is the same case.
 
 Only giving up the unaided return would close it, or a store outside all five disks that cannot go back. The founders stop as soon as the newcomer or such a gateway is heard.
+
+A separate review showed that this stands only while nobody who knows of the change is heard. Any program that has followed the seating can tell, since the eras show no restart that could have lost it: also a wallet, or a gateway with no later receipt.
+Those now keep their links, but do not stop the founders. Bugs [1012](bug-1012-gateway-drops-needed-links.md), [1013](bug-1013-seating-dropped-without-restart.md), [1015](bug-1015-newcomer-not-heard.md), 1016 and 1017 are all outside the limit.
 
 ## What lost
 

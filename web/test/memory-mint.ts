@@ -12,6 +12,7 @@ import { endorsed, extend, HeadReports, Link, reportedHead } from "../core/proto
 import type { Amendment } from "../core/protocol/amendments.ts";
 import { bytes32, decode, decodeJson, list, struct, u32, u64, u8 } from "../core/protocol/borsh.ts";
 import type { Codec, Hex } from "../core/protocol/borsh.ts";
+import { approved, Eras, FIRST_ERA, resolved, type Motion } from "../core/protocol/eras.ts";
 import { Federation } from "../core/protocol/federation.ts";
 import { keysetId } from "../core/protocol/keysets.ts";
 import { lock } from "../core/protocol/locks.ts";
@@ -27,6 +28,9 @@ import { exampleKeyset, exampleMint, MINT_SECRETS, repeated } from "./example.ts
 export class MemoryMint {
   readonly federation: Federation;
   #lostKeysets = 0;
+  eras: Eras = [];
+  /** That takes time, and `HASTY` does not look. */
+  signsReceipts = false;
   readonly invite: string;
   /** By their tags. */
   readonly records = new Map<Hex, Record>();
@@ -149,12 +153,37 @@ export class MemoryMint {
   }
 
   /** As a signed restart does that goes back to before the first amendment. */
-  loseAmendments(): void {
+  loseAmendments(kind: "writesOff" | "neither" = "writesOff"): void {
     this.#lostKeysets += this.federation.keysets.count - 1;
     this.federation.forgetLinks();
     this.links.length = 0;
     this.secrets = GUARDIAN_SECRETS;
     this.#retired.clear();
+    const end = {
+      previous: FIRST_ERA,
+      height: 1n,
+      block: FIRST_ERA,
+      position: 1n,
+      head: FIRST_ERA,
+    };
+    this.eras = [
+      this.#resolve({ kind: "seal", value: FIRST_ERA }),
+      this.#resolve({
+        kind: "restart",
+        value: { ...end, flags: { kind, value: {} } },
+      }),
+    ];
+  }
+
+  #resolve(motion: Motion): Eras[0] {
+    const digest = approved(this.federation, 1n, motion);
+    const approve = (guardian: number) => ({
+      guardian,
+      number: 1n,
+      signature: sign(this.secrets[guardian]!, digest),
+    });
+    const countersignature = sign(RESERVE_SECRET, resolved(this.federation, motion));
+    return { motion, approvals: [0, 1, 2].map(approve), countersignature };
   }
 
   headReports(nonce: Hex, signers = [0, 1, 3]): Uint8Array {
@@ -187,7 +216,8 @@ export class MemoryMint {
     if (path === "federation") return json(this.federation.file);
     if (path === "ready") return json("ready");
     if (path === "amendments") return this.links[Number(account) - 1] ?? new Uint8Array();
-    if (path === "head") return this.headReports(account!);
+    if (path === "head") return this.headReports(account!.split("?")[0]!);
+    if (path === "eras") return Eras.write(this.eras);
     if (path === "submit") return Answer.write(this.#submit(decode(Request, bytes)));
     if (path === "collect") return Issued.write(this.#issue(decode(Summary, bytes)));
     if (path === "attest-deposit") return this.#attest(decode(bytes32, bytes));
@@ -282,7 +312,9 @@ export class MemoryMint {
   }
 
   #issue({ terms }: Summary): Issued {
-    const receipt = { fact: this.records.get(terms.tag)!.acceptance, attestations: [] };
+    const fact = this.records.get(terms.tag)!.acceptance;
+    const attestations = this.signsReceipts ? this.#sign({ kind: "accepted", value: fact }) : [];
+    const receipt = { fact, attestations };
     return { receipt, signatures: terms.outputs.map(({ blinded }) => blinded) };
   }
 

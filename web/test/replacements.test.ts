@@ -63,6 +63,58 @@ test("a wallet drops an addition that a restart has lost, and pays again", async
   assert.equal((await world.run(phone.wallet.redeem(70n))).status, "done");
 });
 
+test("a wallet keeps an addition that disk images lack, unless a restart is signed and countersigned", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member();
+  world.mint.add();
+  await world.run(phone.wallet.checkOvertaken());
+  world.mint.loseAmendments();
+  const [seal, restart] = [world.mint.eras[0]!, world.mint.eras[1]!];
+  for (const eras of [
+    [],
+    [seal],
+    [seal, { ...restart, approvals: restart.approvals.slice(1) }],
+    [seal, { ...restart, approvals: seal.approvals }],
+    [seal, { ...restart, countersignature: seal.countersignature }],
+  ]) {
+    world.mint.eras = eras;
+    await world.run(phone.wallet.checkOvertaken());
+    assert.equal(phone.wallet.mint.n, 5);
+  }
+});
+
+test("a wallet keeps an addition that its receipt needs, until a restart writes that off", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(500n);
+  world.mint.add();
+  await world.run(phone.wallet.checkOvertaken());
+  world.mint.signsReceipts = true;
+  assert.equal((await world.run(phone.wallet.redeem(70n))).status, "done");
+  for (const [kind, n] of [
+    ["neither", 5],
+    ["writesOff", 4],
+  ] as const) {
+    world.mint.loseAmendments(kind);
+    await world.run(phone.wallet.checkOvertaken());
+    assert.equal(phone.wallet.mint.n, n);
+  }
+});
+
+test("a wallet has the gateway wait for a slow guardian whose word it needs", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member();
+  world.mint.replace(0);
+  await world.run(phone.wallet.checkOvertaken());
+  world.mint.loseAmendments();
+  phone.network = async (call) => {
+    const [, nonce] = /\/head\/(\w+)/.exec(call.url) ?? [];
+    const signers = call.url.endsWith("?over=3") ? [0, 1, 2, 3] : [0, 1, 2];
+    return nonce ? world.mint.headReports(nonce, signers) : SOUND(call);
+  };
+  await world.run(phone.wallet.checkOvertaken());
+  assert.equal(phone.wallet.mint.chain.length, 0);
+});
+
 for (const [leavers, signers, isBelieved] of [
   [[0], [1, 2, 3], true],
   [[0], [0, 1, 2], false],
@@ -77,7 +129,7 @@ for (const [leavers, signers, isBelieved] of [
     await world.run(phone.wallet.checkOvertaken());
     world.mint.loseAmendments();
     phone.network = async (call) => {
-      const [, nonce] = call.url.split("/head/");
+      const [, nonce] = /\/head\/(\w+)/.exec(call.url) ?? [];
       return nonce ? world.mint.headReports(nonce, [...signers]) : SOUND(call);
     };
     await world.run(phone.wallet.checkOvertaken());

@@ -275,7 +275,7 @@ test("a gateway cannot make a wallet drop its links without the fresh word of t 
   ]) {
     let isAsked = false;
     phone.network = async (call) => {
-      const [, nonce] = call.url.split("/head/");
+      const [, nonce] = /\/head\/(\w+)/.exec(call.url) ?? [];
       isAsked ||= !!nonce;
       return nonce ? forge(nonce) : SOUND(call);
     };

@@ -5,12 +5,12 @@ use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 use borsh::BorshDeserialize;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use harbormint_protocol::{
-    Chain, Eras, Federation, Guardian, HeadReport, Invite, Link, Nonce, decode,
+    Chain, Eras, Federation, Guardian, HeadReport, Invite, Link, Nonce, ShownReceipt, decode,
     limits::AMENDMENT_BYTES_MAX,
 };
 use harbormint_transport::{http::proxy::Proxy, read_body};
 use reqwest::{Client, StatusCode};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 
 use crate::{Config, gateway::Failure};
 
@@ -21,6 +21,8 @@ pub const CARRIED_HEADER: &str = "harbormint-carried";
 const GRACE: Duration = Duration::from_secs(1);
 /// How long a guardian may take to state its head. Whoever waits has other guardians to hear in the time left.
 const HEAD_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The same for a guardian without whose word a client is stranded. Messages may be 5 s late.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// Has `federation` follow every later link that the server at `url` shows. It needs a Tokio runtime.
 ///
@@ -36,8 +38,10 @@ pub async fn follow_gateway(
     proxy: &Proxy,
 ) -> Result<(), Failure> {
     let http = &proxy.client_for(url).build()?;
-    let reports =
-        |_, nonce| async move { get(http, url, format!("head/{nonce}")).await.ok().flatten() };
+    let reports = |_, nonce, over| async move {
+        let query = if over == 0 { String::new() } else { format!("?over={over}") };
+        get(http, url, format!("head/{nonce}{query}")).await.ok().flatten()
+    };
     follow_and_drop(http, federation, url, reports).await
 }
 
@@ -47,16 +51,24 @@ pub async fn follow_guardian(
     url: &str,
     proxy: &Proxy,
 ) -> Result<(), Failure> {
-    let reports = |theirs, nonce| async move { Some(head_reports(&theirs, nonce, proxy).await) };
+    let reports =
+        |theirs, nonce, over| async move { Some(head_reports(&theirs, nonce, over, proxy).await) };
     follow_and_drop(&proxy.client_for(url).build()?, federation, url, reports).await
 }
 
 /// What the guardians say of their last amendment.
 ///
-/// A client of a lost roster needs the word of certain guardians, so once t agree the rest get a moment more.
-pub async fn head_reports(federation: &Federation, nonce: Nonce, proxy: &Proxy) -> Vec<HeadReport> {
+/// It waits until t agree, and it has more reports than `over`. A client of a lost roster needs the word
+/// of certain guardians, who may be the slowest.
+pub async fn head_reports(
+    federation: &Federation,
+    nonce: Nonce,
+    over: usize,
+    proxy: &Proxy,
+) -> Vec<HeadReport> {
+    let patience = if over == 0 { HEAD_TIMEOUT } else { WITNESS_TIMEOUT };
     let ask_at = |id, site: Guardian| async move {
-        let http = proxy.client_for(&site.url).timeout(HEAD_TIMEOUT).build().map_err(drop)?;
+        let http = proxy.client_for(&site.url).timeout(patience).build().map_err(drop)?;
         let report = get::<HeadReport>(&http, &site.url, format!("head/{nonce}")).await;
         report.ok().flatten().filter(|it| it.guardian() == id).ok_or(())
     };
@@ -66,14 +78,11 @@ pub async fn head_reports(federation: &Federation, nonce: Nonce, proxy: &Proxy) 
     while let Some(report) = calls.next().await {
         reports.extend(report);
         if reports.len() >= federation.t()
+            && reports.len() > over
             && HeadReport::agreed(&reports, &chain, federation, nonce).is_some()
         {
             break;
         }
-    }
-    let deadline = Instant::now() + HEAD_TIMEOUT / 4;
-    while let Ok(Some(report)) = timeout_at(deadline, calls.next()).await {
-        reports.extend(report);
     }
     reports
 }
@@ -87,6 +96,24 @@ pub async fn eras(federation: &Federation, proxy: &Proxy, patience: Duration) ->
     let shown = join_all(federation.all_sites().into_iter().map(ask_at)).await;
     let longer = |known, it: Eras| if it.extends(&known, federation) { it } else { known };
     shown.into_iter().flatten().fold(Eras::default(), longer)
+}
+
+/// The longest valid eras among those of the first t guardians to answer, for a gateway to pass on.
+pub async fn quorum_eras(federation: &Federation, proxy: &Proxy) -> Eras {
+    let ask_at = |site: Guardian| async move {
+        let http = proxy.client_for(&site.url).timeout(WITNESS_TIMEOUT).build().map_err(drop)?;
+        get::<Eras>(&http, &site.url, "eras".into()).await.ok().flatten().ok_or(())
+    };
+    let ask = |id| federation.reach(id, ask_at);
+    let mut calls = FuturesUnordered::from_iter(federation.guardian_ids().map(ask));
+    let (mut longest, mut answers) = (Eras::default(), 0);
+    while answers < federation.t()
+        && let Some(shown) = calls.next().await
+    {
+        answers += usize::from(shown.is_ok());
+        longest = shown.ok().filter(|it| it.extends(&longest, federation)).unwrap_or(longest);
+    }
+    longest
 }
 
 async fn eras_at(http: &Client, federation: &Federation, url: &str) -> Option<Eras> {
@@ -109,12 +136,13 @@ async fn follow_with(http: &Client, federation: &Federation, url: &str) -> Resul
 /// If the server at `url` lacks our last link, takes its chain in place of ours, as far as `reports`
 /// prove it. A server that only lags or withholds can prove nothing of the kind.
 ///
-/// `reports` is given the mint as that server has it, whose roster may be another than ours.
+/// `reports` is given the mint as that server has it, whose roster may be another than ours, and
+/// how many reports have been too few.
 async fn follow_and_drop<F: Future<Output = Option<Vec<HeadReport>>>>(
     http: &Client,
     federation: &Federation,
     url: &str,
-    reports: impl FnOnce(Federation, Nonce) -> F,
+    reports: impl Fn(Federation, Nonce, usize) -> F,
 ) -> Result<(), Failure> {
     let (mint, ours) = (federation.id(), federation.amendments());
     let followed = follow_with(http, federation, url).await;
@@ -126,12 +154,24 @@ async fn follow_and_drop<F: Future<Output = Option<Vec<HeadReport>>>>(
         follow_with(http, &theirs, url).await.ok()?;
 
         // The server could add lost links after the head, or leave out true ones before it.
-        let nonce = Nonce(rand::random());
-        let reports = reports(theirs.share(), nonce).await?;
-        // The guardians may have gone on by a link meanwhile.
-        follow_with(http, &theirs, url).await.ok()?;
-        let chain = HeadReport::agreed(&reports, &theirs.amendments(), federation, nonce)?;
-        let may_drop = spares_receipt(http, federation, &chain, url).await;
+        let (nonce, mut over) = (Nonce(rand::random()), 0);
+        let chain = loop {
+            let reports = reports(theirs.share(), nonce, over).await?;
+            // The guardians may have gone on by a link meanwhile.
+            follow_with(http, &theirs, url).await.ok()?;
+            let agreed = |client: &Federation| {
+                HeadReport::agreed(&reports, &theirs.amendments(), client, nonce)
+            };
+            if let Some(chain) = agreed(federation) {
+                break chain;
+            }
+            // If t agree, but too few of them are in our roster, slower guardians may make up for that.
+            (over < reports.len() && reports.len() < theirs.n() && agreed(&theirs).is_some())
+                .then_some(())?;
+            over = reports.len();
+        };
+        let may_drop = spares_receipt(http, federation, &chain, url).await
+            && accounts_for_seatings(http, federation, &chain, url).await;
         (may_drop && is_unchanged()).then_some(chain)
     };
     let Some(chain) = proven.await else { return followed };
@@ -152,6 +192,24 @@ async fn count_shared(http: &Client, ours: &Chain, url: &str) -> Option<usize> {
     Some(0)
 }
 
+/// Whether `chain` has all our seatings, or a signed restart can have lost the others.
+///
+/// Disk images of an earlier roster report their head as truly as a restarted mint does, but show no restart.
+async fn accounts_for_seatings(
+    http: &Client,
+    federation: &Federation,
+    chain: &Chain,
+    url: &str,
+) -> bool {
+    let ours = federation.amendments();
+    let kept = ours.0.iter().take_while(|it| chain.passes(federation.id(), it.amendment.id()));
+    let roster = kept.filter_map(|it| it.amendment.seating()).count() as u32;
+    roster == ours.roster_number()
+        || eras_at(http, federation, url)
+            .await
+            .is_some_and(|it| it.last_restarted_roster() >= Some(roster))
+}
+
 /// Whether the [held receipt](Federation::hold_receipt) can be checked with `chain` too, or is written off.
 ///
 /// Otherwise the guardians have gone back to before a seating. The receipt is then held with the links
@@ -160,6 +218,8 @@ async fn spares_receipt(http: &Client, federation: &Federation, chain: &Chain, u
     let Some(held) = federation.held_receipt().filter(|it| it.was_signed(federation)) else {
         return true;
     };
+    // An earlier round may have given it the very seatings that `chain` lacks.
+    let held = ShownReceipt { seatings: Vec::new(), ..held };
     let is_spared = held.was_signed(&federation.with_amendments(chain))
         || eras_at(http, federation, url)
             .await

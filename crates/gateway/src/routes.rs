@@ -9,7 +9,7 @@ use std::{
 use axum::{
     Extension, Json, Router,
     body::Body,
-    extract::{Path, Request, State},
+    extract::{Path, RawQuery, Request, State},
     http::{
         HeaderMap, StatusCode,
         header::{ACCESS_CONTROL_ALLOW_ORIGIN, CONTENT_TYPE, RETRY_AFTER},
@@ -26,7 +26,7 @@ use commonware_runtime::{
 use futures::StreamExt;
 use harbormint_client::{
     Answer, Attempt, Error, Mint, Quorum, Route,
-    amendments::head_reports,
+    amendments::{head_reports, quorum_eras},
     gateway::{
         Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER, VERSION_HEADER,
     },
@@ -110,6 +110,7 @@ pub fn site(
         .route("/federation", get(async || ([(CONTENT_TYPE, "application/json")], federation)))
         .route("/amendments/{number}", get(amendment))
         .route("/head/{nonce}", get(head))
+        .route("/eras", get(eras))
         .route("/proofs", get(proofs))
         .route("/ready", get(ready));
     use Endpoint::{Accuse, AttestDeposit, Check, Collect, Find, List, Recall, Submit};
@@ -144,11 +145,21 @@ async fn head(
     State(desk): State<Arc<Desk>>,
     Extension(payer): Extension<Arc<Payer>>,
     Path(nonce): Path<Nonce>,
+    RawQuery(query): RawQuery,
 ) -> Response {
+    let over = query.and_then(|it| it.strip_prefix("over=")?.parse().ok()).unwrap_or(0);
     let federation = desk.quorum.federation();
-    let reports = async { Ok(head_reports(federation, nonce, &Proxy::default()).await) };
+    let reports = async { Ok(head_reports(federation, nonce, over, &Proxy::default()).await) };
     let reports = payer.ask(Kind::Other, price::PAGE * federation.n() as u32, reports).await;
     encoded(reports).map_or_else(|error| problem(&error), IntoResponse::into_response)
+}
+
+/// It is paid for as [`head`] is.
+async fn eras(State(desk): State<Arc<Desk>>, Extension(payer): Extension<Arc<Payer>>) -> Response {
+    let federation = desk.quorum.federation();
+    let eras = async { Ok(quorum_eras(federation, &Proxy::default()).await) };
+    let eras = payer.ask(Kind::Other, price::PAGE * federation.n() as u32, eras).await;
+    encoded(eras).map_or_else(|error| problem(&error), IntoResponse::into_response)
 }
 
 async fn proofs(State(desk): State<Arc<Desk>>) -> Json<Vec<PublishedProof>> {

@@ -227,6 +227,12 @@ impl Eras {
         self.motions().filter(is_earlier).count() as u32
     }
 
+    /// The number of the roster that signed the last restart which was no handover.
+    pub fn last_restarted_roster(&self) -> Option<u32> {
+        let last = self.0.iter().rposition(|it| matches!(it.carried.motion, Motion::Restart(_)))?;
+        Some(self.motions().take(last).filter_map(Motion::seating).count() as u32)
+    }
+
     /// Whether a guardian has been added or removed at the block at `height`, or later.
     pub fn has_resized_since(&self, height: u64) -> bool {
         self.motions().any(

@@ -61,7 +61,8 @@ impl ShownReceipt {
             let mut links = self.seatings.iter();
             let next = |then: &Federation| {
                 let link = links.next().filter(|it| it.verify(then))?;
-                then.after_seating(link.amendment.seating()?)
+                // Former guardians can make up any number of seatings, so only a copy keeps the roster.
+                then.clone().after_seating(link.amendment.seating()?)
             };
             iter::successors(Some(known), next).find(|then| self.receipt.verify(then))
         })

@@ -114,7 +114,7 @@ fn load(store: Store, folder: &Path) -> Result<Wallet, Error> {
         store.membership()?.ok_or_else(|| Error::NoWallet(folder.into()))?;
     let keys = seed.keys(federation.id());
     federation.follow(&store.amendments()?.0);
-    Ok(Wallet {
+    let wallet = Wallet {
         store,
         federation: Arc::new(federation),
         keys,
@@ -123,5 +123,7 @@ fn load(store: Store, folder: &Path) -> Result<Wallet, Error> {
         spending: Default::default(),
         finishing: Default::default(),
         pages: Default::default(),
-    })
+    };
+    wallet.hold_furthest_receipt();
+    Ok(wallet)
 }

@@ -19,6 +19,7 @@ import {
   verifyLink,
 } from "../protocol/amendments.ts";
 import { bytes32, decode, list, random32, struct, u32, type Hex } from "../protocol/borsh.ts";
+import { Eras } from "../protocol/eras.ts";
 import { pinnedBy, type Federation } from "../protocol/federation.ts";
 import type { Listing, Question, ReadKind } from "../protocol/readings.ts";
 import { Answer, inputsDigest, Issued, Request, requestId, Summary } from "../protocol/request.ts";
@@ -173,6 +174,25 @@ export class Gateways {
       path: `/head/${nonce}`,
       verify: (bytes) => ({ nonce, reports: decode(HeadReports, bytes) }),
     });
+  }
+
+  /** The same question again, for which the gateway waits until it has more reports than these. */
+  moreHeads({ nonce, reports }: HeadAnswers): Promise<HeadAnswers> {
+    return this.#askPatiently(`/head/${nonce}?over=${reports.length}`, (bytes) => ({
+      nonce,
+      reports: decode(HeadReports, bytes),
+    }));
+  }
+
+  /** Only their form is checked. */
+  eras(): Promise<Eras> {
+    return this.#askPatiently("/eras", (bytes) => decode(Eras, bytes));
+  }
+
+  /** The gateway may wait for a slow guardian, and the wallet cannot pay without the answer. */
+  #askPatiently<T>(path: string, verify: (bytes: Uint8Array) => T): Promise<T> {
+    const patienceMs = Math.min(this.connection.patienceMs, 3 * SURVEY_TIMEOUT_MS);
+    return ask({ ...this.connection, patienceMs }, this.urls, { path, verify });
   }
 
   #nextLinkAt(urls: string[], patienceMs: number, known?: "exists"): Promise<Link | undefined> {

@@ -27,7 +27,7 @@ const RotationTerms = struct({
   overlapS: u32,
 });
 /** It replaces, adds or removes one guardian. */
-const Seating = where(
+export const Seating = where(
   struct({ seats: list(u8), newcomers: list(struct({ name: Line, identity: bytes32, ...Site })) }),
   ({ seats, newcomers }) => Math.max(seats.length, newcomers.length) === 1,
 );

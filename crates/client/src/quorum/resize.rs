@@ -28,7 +28,9 @@ pub async fn for_each_size<E: Runtime, F: Future<Output = Option<Inbox>> + Send 
     let addresses = std::mem::take(&mut config.addresses);
     for has_resized in once(false).chain(repeat(true)) {
         config.federation = Arc::new(mint.at_this_size());
-        config.shown = mint.held_receipt().map(Box::new).or(config.shown);
+        // A wallet holds its receipt without the request, and does not show it. That would link its sessions.
+        let held = mint.held_receipt().filter(|it| it.summary.is_some());
+        config.shown = held.map(Box::new).or(config.shown);
         let seats = config.federation.guardian_ids().zip(config.federation.join_numbers());
         let address = |number| addresses.get(&GuardianId(u8::try_from(number).ok()?)).cloned();
         config.addresses = seats.filter_map(|(seat, it)| Some((seat, address(it)?))).collect();

@@ -12,6 +12,8 @@ use harbormint_guardian::{Phase, Status};
 use harbormint_protocol::{Change, GuardianId, MintUpdate, ShownReceipt, decode, encode};
 use rustix::process::{Pid, Signal, kill_process};
 
+mod lost_seatings;
+
 use super::{
     replacements::{Changing, Newcomer, guardian_in, pages},
     *,

@@ -8,12 +8,16 @@ use crate::{
     store::State,
 };
 
+/// How far back a wallet looks for its furthest receipt.
+const RECENT_OPERATIONS: u32 = 16;
+
 impl Wallet {
     /// Keeps the amendments that [`Network::follow_amendments`](crate::Network::follow_amendments) has found.
     /// If a signed restart has lost a keyset, its notes leave the balance.
     ///
     /// A network that is made afterwards from [`Self::gateways`] has the new ones.
     pub fn keep_amendments(&self) -> Result<(), Error> {
+        self.hold_furthest_receipt();
         if !self.federation.supersedes(&self.store.amendments()?) {
             return Ok(());
         }
@@ -24,6 +28,19 @@ impl Wallet {
             }
             Ok(())
         })
+    }
+
+    /// Keeps the wallet from dropping a seating that its recent receipts need, until those are written off.
+    pub(crate) fn hold_furthest_receipt(&self) {
+        if self.federation.roster_number() == 0 {
+            return;
+        }
+        // Whoever needs a damaged operation reports it.
+        let recent = self.store.history(RECENT_OPERATIONS).unwrap_or_default();
+        let receipts = recent.into_iter().flat_map(|it| it.receipts);
+        if let Some(furthest) = receipts.max_by_key(|it| it.fact.position) {
+            self.federation.hold_receipt(furthest.into());
+        }
     }
 
     /// A later process could not tell a lost keyset from one that it has not heard of. So the links stay

@@ -1,6 +1,7 @@
 // Learning the mint's amendments, from its gateways or from a payer. See `docs/amendments.md`.
 
 import { Code, ignoreSilence, Problem } from "../../errors.ts";
+import { ACCEPTED_LOSS_POSITIONS } from "../../limits.ts";
 import { Gateways } from "../../net/gateways.ts";
 import {
   extend,
@@ -10,11 +11,16 @@ import {
   verifyLink,
   type Link,
 } from "../../protocol/amendments.ts";
+import { restartsOf } from "../../protocol/eras.ts";
 import { Federation } from "../../protocol/federation.ts";
+import { isAttested, type Receipt } from "../../protocol/statements.ts";
 import { UpdateText } from "../../protocol/text.ts";
 import { reroute, type Context } from "../context.ts";
-import { replaceLinks } from "../store/past.ts";
+import { nextNumber, operationsBetween, replaceLinks } from "../store/past.ts";
 import { dropVoidNotes } from "./void-notes.ts";
+
+/** How far back a wallet looks for receipts of a roster that it is to drop. */
+const RECENT_OPERATIONS = 16;
 
 /** Fetches and keeps the links that are new. Gateways that give no answer hold up nothing else. */
 export async function follow(context: Context, source?: Gateways): Promise<void> {
@@ -64,17 +70,25 @@ async function dropLost(context: Context, url: string): Promise<void> {
   const { connection, mint } = context.gateways;
   const headOf = (it: Federation) => idAfter(it, it.chain.length);
   const ours = headOf(mint);
-  const answers = await new Gateways(connection, mint, [url]).rivalHeads();
+  let answers = await new Gateways(connection, mint, [url]).rivalHeads();
   if (!answers?.reports.some(({ head }) => head !== ours)) return;
   // Their roster may be another than ours, so the reports can be checked only with their links.
   const theirs = new Federation(mint.file);
   const source = new Gateways(connection, theirs, [url]);
   while (!isAgreed(mint, theirs, answers)) {
     const link = await source.nextLink();
-    if (!link) return;
-    extend(theirs, link);
+    if (link) {
+      extend(theirs, link);
+      continue;
+    }
+    // If t agree, but too few of them are in our roster, slower guardians may make up for that.
+    const count: number = answers.reports.length;
+    if (count >= theirs.n || !isAgreed(theirs, theirs, answers)) return;
+    answers = await source.moreHeads(answers);
+    if (answers.reports.length <= count) return;
   }
   if (headOf(theirs) === ours) return;
+  if (!(await accountsForSeatings(context, source))) return;
   const links = theirs.chain.map(({ link }) => link);
   // A link that has come since the guardians were asked may be newer than their word.
   await context.store.update((purse) => {
@@ -83,6 +97,35 @@ async function dropLost(context: Context, url: string): Promise<void> {
     dropVoidNotes(theirs, purse);
   });
   reroute(context, await context.store.read());
+}
+
+/**
+ * Whether the mint as `source` has it has all our seatings, or a signed restart can have lost the others.
+ * Disk images of an earlier roster report their head as truly as a restarted mint does, but show no restart.
+ */
+async function accountsForSeatings({ mint, store }: Context, source: Gateways): Promise<boolean> {
+  const kept = mint.chain.filter(({ link }) => hasFollowed(source.mint, link)).length;
+  const [rosters, shared] = [mint.rosters(), mint.rosters(kept).length];
+  if (shared === rosters.length) return true;
+  const restarts = restartsOf(source.mint, await source.eras());
+  if (!restarts.some(({ roster }) => roster >= shared - 1)) return false;
+
+  // That restart may be older than the images. Then it has not written off what the lost rosters have signed.
+  const losses = BigInt(restarts.filter(({ writesOff }) => writesOff).length);
+  const isBy = (some: typeof rosters, { fact, attestations }: Receipt) => {
+    const statement = { kind: "accepted", value: fact } as const;
+    return some.some((it) =>
+      attestations.every((attestation) => isAttested(it, { statement, attestation })),
+    );
+  };
+  const isLost = (it: Receipt) =>
+    it.fact.position / ACCEPTED_LOSS_POSITIONS >= losses &&
+    isBy(rosters.slice(shared), it) &&
+    !isBy(source.mint.rosters(), it);
+  const recent = await store.look((it) =>
+    operationsBetween(it, nextNumber(it) - RECENT_OPERATIONS),
+  );
+  return !recent.flatMap(({ receipts }) => receipts).some(isLost);
 }
 
 async function followBy(context: Context, next: () => Promise<Link | undefined>): Promise<void> {

@@ -16,7 +16,7 @@ use crate::{
     checkpoint::store,
     limits::{BOARD_INTERVAL, HANDOVER_INTERVAL, RESERVE_RETRY_INTERVAL},
     recovery_io::{folder, lost_history},
-    reserve::ask_reserve,
+    reserve::{ask_reserve, keep_asking_reserve},
     seat::Seat,
 };
 
@@ -231,7 +231,7 @@ async fn from_reserve<E: Runtime>(
         {
             tracing::info!("the ledger has seated a newcomer: approving the handover");
         }
-        let minutes = ask_reserve(context, reserve.minutes()).await;
+        let minutes = keep_asking_reserve(context, || reserve.minutes()).await;
         last_seen = minutes.clone().ok();
         match minutes.map(|it| (it.eras, it.run)) {
             Ok((theirs, _)) if theirs.extends(ours, federation) => return Ok(theirs),
