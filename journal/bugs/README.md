@@ -414,6 +414,14 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1009](bug-1009-two-guardians-at-one-address.md): a guardian was seated at another guardian's address. **Partly mended.**
 - [1010](bug-1010-lost-era-file-after-a-replacement.md): after a replacement, a guardian that had lost `state/` could not start. **Partly mended.**
 - [1011](bug-1011-new-invite-has-no-gateway.md): the invite that followed a change of guardians had no gateway.
+- [1012](bug-1012-gateway-drops-needed-links.md): a gateway dropped the links that its receipt needed, and served disk images.
+- [1013](bug-1013-seating-dropped-without-restart.md): a wallet dropped a seating that no restart had lost. **Partly mended.**
+- [1014](bug-1014-distant-guardian-strands-clients.md): one distant guardian stranded clients after a restart had lost a replacement.
+- [1015](bug-1015-newcomer-not-heard.md): images opened beside a running newcomer, if the reserve's machine had been silent.
+- [1016](bug-1016-gateway-overwrites-its-proof.md): members who wait at a gateway erase its proof of a lost replacement. **Open.**
+- [1017](bug-1017-earlier-restart.md): a client takes a restart from before a seating for the one that has lost it. **Open.**
+- [1018](bug-1018-too-few-stayers.md): after a restart has lost a replacement, clients need every guardian who stayed. **Open.**
+- [1019](bug-1019-made-up-seatings.md): former guardians could fill a guardian's memory with made-up rosters.
 - [1030](bug-1030-image-erases-confirmed-records.md): a disk image erased confirmed records, from the mirror too.
 - [1031](bug-1031-image-erases-a-second-mints-payout.md): with two mints, an image erased a settled payout of the second.
 - [1032](bug-1032-restore-takes-an-abandoned-branch.md): a restore took an abandoned branch, and called itself whole.
@@ -469,6 +477,14 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1101](bug-1101-cancelled-order-is-open-after-a-restore.md): after a restore, a cancelled order takes money, and a removed code sells. **Open.**
 - [1102](bug-1102-refund-that-was-taken-back-stays-done.md): a refund that the owner has taken back stays `done`. **Open.**
 - [1103](bug-1103-slips-of-the-shops-queues.md): transfers wait for each other, pauses add up, and two shops share an event's id. **Partly mended.**
+- [1104](bug-1104-image-before-a-payout.md): an image is not noticed if only a payout of notes at hand came after it.
+- [1105](bug-1105-image-before-a-restore.md): an image from before a restore is never noticed.
+- [1106](bug-1106-taken-back-refund-is-paid-anew.md): a restored shop pays a refund anew that was taken back.
+- [1107](bug-1107-refund-passes-for-another-order.md): after a restore, one order's refund passes for another's.
+- [1108](bug-1108-image-before-a-whole-payout.md): an image from before a payout of the whole balance is not noticed. **Open.**
+- [1109](bug-1109-refused-payout-is-paid-after-a-restore.md): a payout that an empty shop has refused is paid when it is repeated after a restore. **Open.**
+- [1110](bug-1110-void-key-while-an-image-starts.md): a removed API key works while an image waits for the mint.
+- [1111](bug-1111-one-payout-holds-refunds-up.md): one payout that waits for the reserve holds each refund up.
 - [1120](bug-1120-half-paid-transfer.md): a half-paid transfer says that it has paid nothing.
 - [1121](bug-1121-repeat-says-never-paid.md): a key's repeat says that nothing was paid.
 - [1122](bug-1122-key-paid-while-taken-back.md): a key reads as paid while its token is taken back.

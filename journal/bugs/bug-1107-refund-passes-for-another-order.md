@@ -15,3 +15,5 @@ Release 0.5 made no order whose tag follows from its id. Each paid refund of suc
 For any other order the ledger does not tell which order a key has refunded, so the reused key still passes there. That has no test.
 
 The test is `one_orders_refund_does_not_pass_for_anothers_after_a_restore`.
+
+The same test saw two more things once each, and neither has been looked into. After the fee had risen above its price, a paid order that the books lacked got error 710. And a paid order read `pending` for a moment, since the backup had it so.
