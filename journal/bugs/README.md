@@ -478,12 +478,12 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1102](bug-1102-refund-that-was-taken-back-stays-done.md): a refund that the owner has taken back stays `done`. **Open.**
 - [1103](bug-1103-slips-of-the-shops-queues.md): transfers wait for each other, pauses add up, and two shops share an event's id. **Partly mended.**
 - [1104](bug-1104-image-before-a-payout.md): an image is not noticed if only a payout of notes at hand came after it.
-- [1105](bug-1105-image-before-a-restore.md): an image from before a restore is never noticed.
+- [1105](bug-1105-image-before-a-restore.md): an image from before a restore is never noticed. **Partly mended.**
 - [1106](bug-1106-taken-back-refund-is-paid-anew.md): a restored shop pays a refund anew that was taken back.
-- [1107](bug-1107-refund-passes-for-another-order.md): after a restore, one order's refund passes for another's.
+- [1107](bug-1107-refund-passes-for-another-order.md): after a restore, one order's refund passes for another's. **Partly mended.**
 - [1108](bug-1108-image-before-a-whole-payout.md): an image from before a payout of the whole balance is not noticed. **Open.**
 - [1109](bug-1109-refused-payout-is-paid-after-a-restore.md): a payout that an empty shop has refused is paid when it is repeated after a restore. **Open.**
-- [1110](bug-1110-void-key-while-an-image-starts.md): a removed API key works while an image waits for the mint.
+- [1110](bug-1110-void-key-while-an-image-starts.md): a removed API key works while an image waits for the mint. **Partly mended.**
 - [1111](bug-1111-one-payout-holds-refunds-up.md): one payout that waits for the reserve holds each refund up.
 - [1120](bug-1120-half-paid-transfer.md): a half-paid transfer says that it has paid nothing.
 - [1121](bug-1121-repeat-says-never-paid.md): a key's repeat says that nothing was paid.
