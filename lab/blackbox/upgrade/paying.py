@@ -78,7 +78,7 @@ def main() -> None:
     print(f"seed {options.seed}")
     options.folder.mkdir()
     with closing(Mint(options.old, options.folder.resolve())) as mint:
-        found(mint)
+        found(mint, "--note-fee=0")
         mint.start_reserve("--faucet")
         for number in GUARDIANS:
             mint.start_guardian(number)
