@@ -77,6 +77,12 @@ pub const EARNED_LINKS_MAX: usize = 32;
 /// and how many of them from one IPv4 address or IPv6 /48.
 pub const EARNED_LINKS_PER_SOURCE_MAX: usize = 4;
 
+/// Beyond that, a link takes the place of one that it has outworked so many times. Equals cut nobody off.
+pub const OUTWORK_TIMES: f64 = 2.0;
+
+/// A piece of work fades to a third in this time.
+pub const WORK_LIFE: Duration = Duration::from_secs(5);
+
 /// Asked for each link's UDP socket. The kernel grants at most `net.core.rmem_max`.
 pub const SOCKET_BYTES: usize = 4 << 20;
 

@@ -21,7 +21,7 @@ use super::{
     Host, Sink,
     detectors::{CalmDetector, LossDetector, Totals, is_untried},
     limits::{CALM_INTERVAL, OPENING_BYTES, SAMPLE_BYTES, SAMPLE_INTERVAL, SILENCE_TIMEOUT},
-    quic::{self, Admissions, Backoff, Connection, End, Incoming, Outgoing, Ticket},
+    quic::{self, Admissions, Backoff, Connection, End, Incoming, Outgoing, Ticket, Work},
     tcp_info::TcpInfo,
 };
 
@@ -84,6 +84,7 @@ struct Shared {
     ticket: OnceLock<Ticket>,
     /// Until QUIC is allowed.
     handover: Mutex<Option<Handover>>,
+    work: Arc<Work>,
     traffic: Notify,
     is_lossy: AtomicBool,
     is_closed: AtomicBool,
@@ -115,6 +116,11 @@ impl Link {
             shared.quic.lock().take();
         });
         true
+    }
+
+    /// Counts one piece of useful work. Where [`Trust::Earned`] links are too many, the busiest get QUIC.
+    pub fn add_work(&self) {
+        self.0.work.add(1.0);
     }
 
     /// The other side's address.
@@ -160,6 +166,7 @@ impl Link {
             opening: Mutex::default(),
             ticket: OnceLock::new(),
             handover: Mutex::new(Some(handover)),
+            work: Arc::default(),
             traffic: Notify::new(),
             is_lossy: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
@@ -293,7 +300,7 @@ impl Shared {
                 pause.await;
             },
             Side::Listener(admissions) => {
-                let called = admissions.admit(self.local, self.remote, ticket, trust);
+                let called = admissions.admit(self.local, self.remote, ticket, trust, &self.work);
                 tokio::pin!(called);
                 tokio::select! {
                     connection = &mut called => connection,

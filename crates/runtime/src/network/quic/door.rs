@@ -8,7 +8,7 @@
 use std::{
     collections::BTreeMap,
     io,
-    net::{IpAddr, Ipv6Addr, SocketAddr},
+    net::{IpAddr, SocketAddr},
     sync::Arc,
 };
 
@@ -16,12 +16,11 @@ use commonware_utils::sync::Mutex;
 use socket2::{Domain, Socket, Type};
 use tokio::{net::UdpSocket, sync::mpsc};
 
-use super::{Connection, Window};
-use crate::network::{
-    Trust,
-    limits::{EARNED_LINKS_MAX, EARNED_LINKS_PER_SOURCE_MAX, SEGMENT_BYTES_MAX},
-    tcp_info::TcpInfo,
+use super::{
+    Connection, Window,
+    permits::{Permits, Work},
 };
+use crate::network::{Trust, limits::SEGMENT_BYTES_MAX, tcp_info::TcpInfo};
 
 /// The longest connection id that QUIC allows.
 const TICKET_BYTES: usize = 20;
@@ -45,12 +44,8 @@ pub struct Call {
 #[derive(Default)]
 pub struct Admissions {
     expected: Mutex<BTreeMap<(IpAddr, Ticket), mpsc::Sender<Call>>>,
-    /// The source of each link that has a [`Permit`].
-    earned: Mutex<Vec<IpAddr>>,
+    permits: Permits,
 }
-
-/// One of the few QUIC connections for callers whom the operator does not know.
-pub struct Permit(Arc<Admissions>, IpAddr);
 
 /// Forgets an expected caller when it is dropped.
 struct Expected<'a>(&'a Admissions, (IpAddr, Ticket));
@@ -83,17 +78,18 @@ impl Door {
 impl Admissions {
     /// Waits until the other end of a TCP connection has connected over QUIC too.
     pub async fn admit(
-        self: &Arc<Self>,
+        &self,
         local: SocketAddr,
         remote: SocketAddr,
         ticket: Ticket,
         trust: Trust,
+        work: &Arc<Work>,
     ) -> Connection {
         let (link, mut calls) = mpsc::channel(1);
         self.expected.lock().insert((remote.ip(), ticket), link);
         let _expected = Expected(self, (remote.ip(), ticket));
         while let Some(call) = calls.recv().await {
-            let permit = (trust == Trust::Earned).then(|| self.permit(remote.ip()));
+            let permit = (trust == Trust::Earned).then(|| self.permits.take(remote.ip(), work));
             if matches!(permit, Some(None)) {
                 continue;
             }
@@ -114,29 +110,6 @@ impl Admissions {
         // The caller has opened another connection with the same bytes.
         std::future::pending().await
     }
-
-    fn permit(self: &Arc<Self>, address: IpAddr) -> Option<Permit> {
-        let source = match address.to_canonical() {
-            IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 80 << 80).into(),
-            ip => ip,
-        };
-        let mut earned = self.earned.lock();
-        let has_room = earned.len() < EARNED_LINKS_MAX
-            && earned.iter().filter(|it| **it == source).count() < EARNED_LINKS_PER_SOURCE_MAX;
-        has_room.then(|| {
-            earned.push(source);
-            Permit(self.clone(), source)
-        })
-    }
-}
-
-impl Drop for Permit {
-    fn drop(&mut self) {
-        let mut earned = self.0.earned.lock();
-        if let Some(index) = earned.iter().position(|source| *source == self.1) {
-            earned.swap_remove(index);
-        }
-    }
 }
 
 impl Drop for Expected<'_> {
@@ -152,33 +125,4 @@ fn bind_shared(address: SocketAddr) -> io::Result<std::net::UdpSocket> {
     socket.set_nonblocking(true)?;
     socket.bind(&address.into())?;
     Ok(socket.into())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn one_source_gets_few_permits_and_all_together_a_fixed_number() {
-        let admissions = Arc::<Admissions>::default();
-        let from = |subnet: u16, host| {
-            admissions.permit(Ipv6Addr::new(0x2001, 0xdb8, subnet, host, 0, 0, 0, 1).into())
-        };
-        let mut held: Vec<_> = (0..100).filter_map(|host| from(0, host)).collect();
-        assert_eq!(held.len(), EARNED_LINKS_PER_SOURCE_MAX);
-        held.extend((1..100).filter_map(|subnet| from(subnet, 1)));
-        assert_eq!(held.len(), EARNED_LINKS_MAX);
-        held.remove(0);
-        assert!(from(0, 1).is_some());
-    }
-
-    #[test]
-    fn clients_at_eight_addresses_leave_a_permit_for_a_ninth() {
-        let admissions = Arc::<Admissions>::default();
-        let from = |host: u8| admissions.permit([192, 0, 2, host].into());
-        let _held: Vec<_> = (0..=u8::MAX).filter_map(|call| from(call % 8)).collect();
-        harbormint_known_bug::fails(850, "stays on TCP", || {
-            assert!(from(8).is_some(), "its link stays on TCP");
-        });
-    }
 }

@@ -3,6 +3,7 @@
 mod backoff;
 mod door;
 mod parity;
+mod permits;
 mod room;
 mod socket;
 mod throttling;
@@ -31,6 +32,7 @@ use self::socket::Socket;
 pub use self::{
     backoff::Backoff,
     door::{Admissions, Door, Ticket},
+    permits::Work,
 };
 use super::{
     Trust,
@@ -53,7 +55,7 @@ pub struct Connection {
     quinn: quinn::Connection,
     window: Window,
     /// Its share of the port's limits, if it has one.
-    permit: Option<door::Permit>,
+    permit: Option<Arc<permits::Permit>>,
 }
 
 /// This end's stream, which begins with the number of bytes that went over TCP before it.
@@ -208,8 +210,13 @@ impl Connection {
                 Some(())
             }
         };
+        let revoked = async {
+            self.permit.as_ref()?.revoked().await;
+            Some(())
+        };
         let carried = tokio::select! {
             biased;
+            Some(()) = revoked => return End::Failed,
             carried = carried => carried,
             _ = self.quinn.closed() => None,
             () = throttling::notice(&self.quinn, tcp_loss) => {
