@@ -133,6 +133,11 @@ pub const UNAPPLIED_BYTES_FREE: usize = 2 << 20;
 pub const RETRY_AFTER_MS: u32 = 100;
 /// A session's last earnings buy no place in a shared batch. They pay for three times as many requests in its own.
 pub const UNPOOLED_EARNINGS: Duration = OWN_BATCH_RESERVATION_TARGET;
+/// The fund for loans holds so many seconds' free time, which is half a second of all cores. What is
+/// forfeited comes back at one part in as many of the free time, so that is all that it adds to a flood.
+pub const LOAN_FUND_PARTS: u32 = 8;
+/// Each sound request lets its session borrow for so many more.
+pub const LOANS_PER_SOUND_REQUEST: usize = 2;
 /// A session's own batch takes requests until their reservations come to this. All may be forged.
 pub const OWN_BATCH_RESERVATION_TARGET: Duration = Duration::from_millis(16);
 

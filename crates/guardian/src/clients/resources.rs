@@ -3,7 +3,8 @@
 //! A session pays for all that it asks, by the rules of [`fair`](harbormint_transport::fair) and at
 //! the [prices](harbormint_protocol::price) of the protocol. It earns by requests that are accepted.
 //! So a busy gateway seldom waits for its means, and all floods together get a fixed part of the cores.
-//! A gateway that the operator has listed has earnings before it has brought anything.
+//! A gateway that the operator has listed has earnings before it has brought anything. Any other
+//! may [borrow](Resources::borrow) what its requests must reserve, until it has earned that.
 
 use std::{
     collections::BTreeMap,
@@ -16,11 +17,12 @@ use std::{
 };
 
 use commonware_runtime::{Error, IoBufs, Sink, Stream};
+use futures::FutureExt;
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_runtime::{Link, Trust};
 use harbormint_transport::{
     Holder, Permit, Quota,
-    fair::{Allowance, Budget, Credit, Size},
+    fair::{Allowance, Budget, Credit, Reservation, Size},
     peers::Links,
     price,
 };
@@ -29,8 +31,8 @@ use tokio::sync::Notify;
 use crate::{
     Runtime,
     limits::{
-        ESTABLISHED_BALANCE_MIN, FRAME_HEADER_BYTES_MAX, FRAME_WEIGHT, LISTED_CREDIT, PLACE_BYTES,
-        RESERVE_TIME_PER_SECOND, SESSION_BYTES_MAX,
+        ESTABLISHED_BALANCE_MIN, FRAME_HEADER_BYTES_MAX, FRAME_WEIGHT, LISTED_CREDIT,
+        LOAN_FUND_PARTS, PLACE_BYTES, RESERVE_TIME_PER_SECOND, SESSION_BYTES_MAX,
     },
 };
 
@@ -39,6 +41,8 @@ pub(crate) struct Commons {
     pub time: Budget,
     /// Apart, because calls to a reserve that is down take long to end.
     reserve: Budget,
+    /// Apart, so that a flood which takes all the free time leaves it full.
+    loans: Budget,
     /// For the sessions that are not established, and for those that are.
     memory: [Quota; 2],
     listed: Arc<Listed>,
@@ -59,6 +63,7 @@ pub(crate) struct Resources {
     /// Asking the reserve.
     pub deposits: Allowance,
     pub holder: Holder,
+    loans: Allowance,
     memory: [Quota; 2],
     listed: Arc<Listed>,
     has_earned: AtomicBool,
@@ -87,11 +92,17 @@ impl Commons {
         };
         let (time, reserve) =
             (budget("time", time_per_second), budget("reserve", RESERVE_TIME_PER_SECOND));
+        let fund = Size {
+            per_second: time_per_second / LOAN_FUND_PARTS,
+            burst: time_per_second * LOAN_FUND_PARTS,
+        };
+        let loans = Budget::start(context.child("loans"), fund);
         let credit = || [&time, &time, &time, &reserve].map(|it| it.credit(LISTED_CREDIT));
         Self {
             listed: Arc::new(gateways.iter().map(|key| (*key, credit())).collect()),
             time,
             reserve,
+            loans,
             memory: [(); 2].map(|()| Quota::new(memory.part(8, SESSION_BYTES_MAX))),
         }
     }
@@ -105,6 +116,7 @@ impl Commons {
             answers,
             deposits,
             holder: Holder::new(address),
+            loans: self.loans.allowance(address),
             memory,
             listed: self.listed.clone(),
             has_earned: AtomicBool::new(false),
@@ -141,10 +153,18 @@ impl Resources {
     /// Rewards the session for a request that has been accepted.
     pub fn earn(&self, reward: Duration) {
         self.allowances().into_iter().for_each(|allowance| allowance.earn(reward));
+        self.link.get().inspect(|(link, _)| link.add_work());
         if !self.has_earned.swap(true, Relaxed) {
             self.first_earning.notify_one();
             self.allow_quic(Trust::Earned);
         }
+    }
+
+    /// Reserves `price` from the fund that all sessions share, if that has so much now.
+    ///
+    /// The reservation on an accepted request goes back, so honest sessions do not use the fund up.
+    pub fn borrow(&self, price: Duration) -> Option<Reservation> {
+        Some(self.loans.pay(price).now_or_never()?.into_reservation())
     }
 
     /// Returns once in a session's life, when it has brought its first accepted request.
@@ -206,8 +226,8 @@ impl Resources {
         let size = Size { per_second: Duration::from_secs(1), burst: Duration::from_secs(1) };
         let (budget, memory) = (Budget::new(size, || Duration::ZERO), Quota::new(bytes));
         let memory = [memory.clone(), memory];
-        Commons { time: budget.clone(), reserve: budget, memory, listed: Arc::default() }
-            .enter([10, 0, 0, 1].into())
+        let [time, reserve, loans] = [(); 3].map(|()| budget.clone());
+        Commons { time, reserve, loans, memory, listed: Arc::default() }.enter([10, 0, 0, 1].into())
     }
 }
 

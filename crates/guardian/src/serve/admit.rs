@@ -6,6 +6,10 @@
 //! Jobs pay for their pairings. So a request is pooled with all other work if the session's earnings
 //! also cover what a forgery would cost the others. While they do not, the session has one small job
 //! of its own at a time.
+//!
+//! A gateway that is new or has been idle has no earnings, and gets none until its first requests are
+//! ordered. So each sound request lets it borrow the price of pooling two more. As in TCP's slow
+//! start, that doubles with each job, and a session that brings only forgeries gets nothing.
 
 use std::{
     collections::VecDeque,
@@ -27,7 +31,7 @@ use crate::{
     clients::reply::Outbox,
     lane::{backpressure::Backpressure, checked, payout_room::PayoutRoom, spread::Admitted},
     limits::{
-        ADMIT_QUEUE_BYTES_MAX, ADMIT_QUEUE_REQUESTS_MAX, ADMIT_WAIT_MAX,
+        ADMIT_QUEUE_BYTES_MAX, ADMIT_QUEUE_REQUESTS_MAX, ADMIT_WAIT_MAX, LOANS_PER_SOUND_REQUEST,
         OWN_BATCH_RESERVATION_TARGET, UNPOOLED_EARNINGS, VERIFY_GAP,
     },
     metrics::Metrics,
@@ -55,7 +59,10 @@ pub(crate) struct Admission<E> {
 pub(crate) struct Queue {
     outbox: Outbox,
     waiting: Mutex<Waiting>,
-    filled: Notify,
+    /// How many more requests it may borrow for.
+    loans: Mutex<usize>,
+    /// It has got a request, or may borrow again.
+    changed: Notify,
 }
 
 #[derive(Default)]
@@ -78,7 +85,7 @@ struct Reserved(Candidate, Reservation);
 
 impl Queue {
     pub fn new(outbox: Outbox) -> Self {
-        Self { outbox, waiting: Mutex::default(), filled: Notify::new() }
+        Self { outbox, waiting: Mutex::default(), loans: Mutex::new(0), changed: Notify::new() }
     }
 
     /// Queues a request, or turns it away at once.
@@ -117,7 +124,7 @@ impl Queue {
         waiting.bytes += bytes;
         let awaited = admission.backpressure.departure.wait_for_request();
         waiting.candidates.push_back(Candidate { id, request, since, bytes, awaited, _memory });
-        self.filled.notify_one();
+        self.changed.notify_one();
     }
 
     /// Waits for a request, and returns what it takes to have the oldest pooled.
@@ -126,8 +133,28 @@ impl Queue {
             if let Some(oldest) = self.waiting.lock().candidates.front() {
                 return oldest.pooled_price() + UNPOOLED_EARNINGS;
             }
-            self.filled.notified().await;
+            self.changed.notified().await;
         }
+    }
+
+    /// Takes at once all the requests that the session's earnings or loans cover.
+    fn take_pooled(&self) -> Vec<(Candidate, Reservation)> {
+        let (resources, loans) = (self.outbox.resources(), &mut *self.loans.lock());
+        self.take(|candidate| {
+            let price = candidate.pooled_price();
+            resources.requests.pay_leaving(price, UNPOOLED_EARNINGS).or_else(|| {
+                let left = loans.checked_sub(1)?;
+                resources.borrow(price).inspect(|_| *loans = left)
+            })
+        })
+    }
+
+    /// Heeds a job's verdicts. Loans that no request is waiting for lapse, so they cannot be saved up.
+    fn allow_loans(&self, sound: usize) {
+        let loans = &mut *self.loans.lock();
+        let awaited = self.waiting.lock().candidates.len().min(*loans);
+        *loans = awaited + LOANS_PER_SOUND_REQUEST * sound;
+        self.changed.notify_one();
     }
 
     /// Takes the oldest requests, for as long as `accept` has something for them.
@@ -154,28 +181,38 @@ impl Candidate {
 pub(crate) async fn run<E: Runtime>(admission: &Admission<E>, queue: &Queue) {
     let (earnings, own_job) = (&queue.outbox.resources().requests, tokio::sync::Mutex::new(()));
     let next = async |()| {
-        let price = queue.next_price().await;
-        let own_turn = select! {
-            () = earnings.has_earned(price) => None,
-            turn = own_job.lock() => Some(turn),
-        };
-        let now = admission.context.current();
-        for (late, ()) in queue.take(|it| (now > it.since + ADMIT_WAIT_MAX).then_some(())) {
-            turn_away(admission, &queue.outbox, late.id, "session");
+        let mut own_turn = None;
+        loop {
+            let price = queue.next_price().await;
+            let now = admission.context.current();
+            for (late, ()) in queue.take(|it| (now > it.since + ADMIT_WAIT_MAX).then_some(())) {
+                turn_away(admission, &queue.outbox, late.id, "session");
+            }
+            let paid = queue.take_pooled();
+            if !paid.is_empty() {
+                return Some((verify_pooled(admission, queue, paid).left_future(), ()));
+            }
+            if let Some(turn) = own_turn {
+                return Some((
+                    verify_apart(admission, queue).map(|()| drop(turn)).right_future(),
+                    (),
+                ));
+            }
+            own_turn = select! {
+                () = earnings.has_earned(price) => None,
+                turn = own_job.lock() => Some(turn),
+                () = queue.changed.notified() => None,
+            };
         }
-        let job = match own_turn {
-            None => verify_pooled(admission, queue).left_future(),
-            Some(turn) => verify_apart(admission, queue).map(|()| drop(turn)).right_future(),
-        };
-        Some((job, ()))
     };
     stream::unfold((), next).for_each_concurrent(None, |job| job).await;
 }
 
-/// Takes at once all the requests that the session's earnings cover.
-fn verify_pooled<E: Runtime>(admission: &Admission<E>, queue: &Queue) -> impl Future<Output = ()> {
-    let earnings = &queue.outbox.resources().requests;
-    let paid = queue.take(|it| earnings.pay_leaving(it.pooled_price(), UNPOOLED_EARNINGS));
+fn verify_pooled<E: Runtime>(
+    admission: &Admission<E>,
+    queue: &Queue,
+    paid: Vec<(Candidate, Reservation)>,
+) -> impl Future<Output = ()> {
     admission.metrics.count("shared", paid.len());
     async move {
         let verdicts = verify(admission, Class::Admit, &paid).await;
@@ -187,7 +224,7 @@ fn verify_pooled<E: Runtime>(admission: &Admission<E>, queue: &Queue) -> impl Fu
             Reserved(candidate, paid)
         };
         let batch = paid.into_iter().zip(&verdicts).map(settle).collect();
-        spread(admission, &queue.outbox, batch, verdicts).await;
+        spread(admission, queue, batch, verdicts).await;
     }
 }
 
@@ -212,7 +249,7 @@ fn verify_apart<E: Runtime>(admission: &Admission<E>, queue: &Queue) -> impl Fut
         let reserve = |(candidate, price)| Reserved(candidate, payment.split_off(price));
         let batch = priced.into_iter().map(reserve).collect();
         drop(payment);
-        spread(admission, &queue.outbox, batch, verdicts).await;
+        spread(admission, queue, batch, verdicts).await;
         if total < OWN_BATCH_RESERVATION_TARGET {
             admission.context.sleep_until(began + VERIFY_GAP).await;
         }
@@ -231,12 +268,14 @@ async fn verify<E: Runtime, T>(
 /// Puts the sound requests in our lane. A forgery forfeits its reservation.
 async fn spread<E: Runtime>(
     admission: &Admission<E>,
-    outbox: &Outbox,
+    queue: &Queue,
     batch: Vec<Reserved>,
     verdicts: Vec<Result<Sound, Rejection>>,
 ) {
-    let now = admission.context.current();
-    admission.metrics.count("rejected", verdicts.iter().filter(|verdict| verdict.is_err()).count());
+    let (outbox, now) = (&queue.outbox, admission.context.current());
+    let sound = verdicts.iter().flatten().count();
+    admission.metrics.count("rejected", verdicts.len() - sound);
+    queue.allow_loans(sound);
     for (Reserved(candidate, reservation), verdict) in batch.into_iter().zip(verdicts) {
         let id = &candidate.id;
         let verified = match verdict {

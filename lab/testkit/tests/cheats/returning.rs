@@ -8,17 +8,22 @@ use futures::future::{join, join_all};
 use harbormint_client::{Answer, Config, Mint, Quorum, Route};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Amount, Denomination, GuardianId, Nonce, Note, OutputSecret, OwnedNote, Request, Serial, Tag,
-    Terms,
+    Amount, Denomination, GuardianId, Nonce, Note, OutputSecret, OwnedNote, Query, Request, Serial,
+    Tag, Terms,
 };
 use harbormint_reserve::{Accounts, Transfer};
 use rand::RngExt;
 
-use crate::world::{SEED, World, behind_proxy, simulate, simulate_one_epoch_on};
+use crate::{
+    strangers::{largest_deposit, pester_guardian, submit},
+    world::{SEED, World, behind_proxy, simulate, simulate_one_epoch_on},
+};
 
 /// A fiftieth of the peak rate, and of the free time of a guardian with eight cores.
 const RATE: u32 = 300;
 const FREE_TIME_PER_SECOND: Duration = Duration::from_millis(10);
+
+const FLOOD_ADDRESSES: usize = 120;
 
 const SECONDS: u32 = 9;
 
@@ -56,24 +61,52 @@ fn a_listed_gateway_has_its_full_rate_from_its_first_second() {
         deposit(world).await;
         let mut quick = Vec::new();
         for identity in [key, other] {
-            let mut config =
-                Config { identity: Some(identity), ..Config::new(world.federation.clone()) };
-            config.addresses.extend((0..4).map(|it| (GuardianId(it), behind_proxy(it))));
-            let gateway = Quorum::start(world.stranger().await, config);
-            gateway.wait_connected(4).await.unwrap();
-            let requests: Vec<_> = (0..RATE).map(|_| reissue(world)).collect();
-            let clock = &world.runtime;
-            let is_quick = async |(number, request)| {
-                clock.sleep(Duration::from_secs(1) * number / RATE).await;
-                let due = clock.current() + Duration::from_millis(600);
-                gateway.submit(request).await.is_ok() && clock.current() < due
-            };
-            let all = join_all((0..).zip(requests).map(is_quick)).await;
-            quick.push(all.into_iter().filter(|it| *it).count() as u32);
+            quick.extend(quick_at_a_new_gateway(world, Some(identity), 1).await);
         }
-        assert!(quick[0] == RATE && quick[1] < RATE / 2, "{quick:?}");
-        harbormint_known_bug::fails(78, "not listed", || assert_eq!(quick[1], RATE, "not listed"));
+        assert_eq!(quick, [RATE; 2], "listed, and not listed");
     });
+}
+
+/// Until its first request is verified, nothing tells it from the flood. It may take that second.
+#[test]
+fn a_new_gateway_in_a_flood_has_its_full_rate_from_its_second_second() {
+    simulate_one_epoch_on(SEED, 4, async |world| {
+        deposit(world).await;
+        let request = largest_deposit(world, &world.client).await;
+        submit(&world.client, &request).await.unwrap();
+        let (queries, answers) = (vec![Query::Collect(request.summary()); 2], Arc::default());
+        for _ in 0..FLOOD_ADDRESSES {
+            let machine = world.stranger().await;
+            for number in 0..4 {
+                let to = (GuardianId(number), &*behind_proxy(number));
+                pester_guardian(world, &machine, to, queries.clone(), &answers);
+            }
+        }
+        world.sleep(Duration::from_secs(2)).await;
+        let quick = quick_at_a_new_gateway(world, None, 4).await;
+        assert_eq!(quick[1..], [RATE; 3], "{quick:?}");
+    });
+}
+
+/// How many of each second's requests it serves within 600 ms, from a new address.
+async fn quick_at_a_new_gateway(
+    world: &mut World,
+    identity: Option<Arc<SigningKey>>,
+    seconds: u32,
+) -> Vec<u32> {
+    let mut config = Config { identity, ..Config::new(world.federation.clone()) };
+    config.addresses.extend((0..4).map(|it| (GuardianId(it), behind_proxy(it))));
+    let gateway = Quorum::start(world.stranger().await, config);
+    gateway.wait_connected(4).await.unwrap();
+    let requests: Vec<_> = (0..RATE * seconds).map(|_| reissue(world)).collect();
+    let clock = &world.runtime;
+    let is_quick = async |(number, request)| {
+        clock.sleep(Duration::from_secs(1) * number / RATE).await;
+        let due = clock.current() + Duration::from_millis(600);
+        u32::from(gateway.submit(request).await.is_ok() && clock.current() < due)
+    };
+    let all = join_all((0..).zip(requests).map(is_quick)).await;
+    all.chunks(RATE as usize).map(|second| second.iter().sum()).collect()
 }
 
 /// In the first second the gateway has earned nothing anywhere. The next is the measure.

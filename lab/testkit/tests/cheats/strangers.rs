@@ -183,10 +183,20 @@ async fn flood(world: &mut World, query: Query, price: Duration) {
 
 /// Has one session put `queries` again after each reply, and counts the answers.
 fn pester(world: &World, from: &Context, to: &str, queries: Vec<Query>, answers: &Arc<AtomicU32>) {
+    pester_guardian(world, from, (TARGET, to), queries, answers);
+}
+
+pub fn pester_guardian(
+    world: &World,
+    from: &Context,
+    (guardian, to): (GuardianId, &str),
+    queries: Vec<Query>,
+    answers: &Arc<AtomicU32>,
+) {
     let (federation, answers) = (world.federation.clone(), answers.clone());
     let (address, frame) = (to.to_owned(), encode(&queries));
     from.child("stranger").spawn(async move |context| {
-        let (namespace, target) = (federation.id().0, federation.guardian(TARGET).unwrap());
+        let (namespace, target) = (federation.id().0, federation.guardian(guardian).unwrap());
         let bytes_max = FRAME_BYTES_MAX as u32;
         let dial = session::dial(context, &namespace, &address, target.identity, bytes_max);
         let (mut sender, mut receiver) = dial.await.unwrap();
