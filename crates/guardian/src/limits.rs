@@ -167,6 +167,8 @@ pub const LANE_BATCH_BYTES_TARGET: usize = 192 << 10;
 pub const STRETCH_BYTES_TARGET: usize = 1 << 20;
 /// Such stretches that are looked up ahead of the ledger, and again those that wait to be announced.
 pub const STRETCHES_AHEAD_MAX: usize = 6;
+/// Blocks that wait are begun until they are as long as those stretches, or are so many.
+pub const BLOCKS_AHEAD_MAX: usize = 16;
 /// Outputs that may wait to be signed ahead of the decision, for each core. The lanes share them equally.
 pub const DRAFT_OUTPUTS_PER_CORE: usize = 4096;
 /// A job counts as at least this many, for what it costs besides.

@@ -20,7 +20,7 @@ use super::{applier::Applier, catch_up::CatchUp};
 use crate::{
     Checkpoint, Error, Misconduct, Phase, Runtime,
     amend::Staging,
-    apply::{BegunBlock, Step, announce::Decided},
+    apply::{BegunBlock, Step, Steps, announce::Decided},
     checkpoint::epochs,
     evidence::EvidencePool,
     lag::Lag,
@@ -101,7 +101,7 @@ struct Place {
 
 pub(crate) async fn run<E: Runtime, S: Sender>(
     stages: Stages<E, S>,
-    mut events: Events<Checked>,
+    events: Events<Checked>,
     ordering: Handle<Checked>,
 
     live: watch::Sender<bool>,
@@ -149,19 +149,22 @@ pub(crate) async fn run<E: Runtime, S: Sender>(
     };
     follower.freshness.begin();
     follower.history.extend(follower.last_change, checkpoint.books.first_keyed_height());
+    let roles = follower.ordering.clone();
     // Only a block or a halt changes anything for a guardian that is live.
     let pause = async |is_live: bool| {
         if !is_live {
-            return applier.context.sleep(FOLLOW_INTERVAL).await;
+            let role = roles.borrow().role;
+            return select! {
+                () = applier.context.sleep(FOLLOW_INTERVAL) => {},
+                () = lag.until(|it| it.role != role) => {},
+            };
         }
         select! {
             () = lag.pause(&applier.context, FOLLOW_INTERVAL) => {},
             () = lost_history.halted() => {},
         }
     };
-    let begin = |event: Result<_, _>| event.map(|event| Step::begin(&applier, event));
-    // When blocks wait, the next one is looked up while this one is applied.
-    let mut ahead = None;
+    let mut steps = Steps::new(events);
     let mut tick = pin!(pause(false));
     loop {
         follower.show();
@@ -177,10 +180,7 @@ pub(crate) async fn run<E: Runtime, S: Sender>(
                 follower.take_stock().await?;
                 tick.set(pause(*follower.live.borrow() && follower.newcomer().is_none()));
             },
-            step = async { match ahead.take() { Some(step) => step, None => begin(events.recv().await) } } => {
-                ahead = events.recv().now_or_never().map(begin);
-                follower.handle(step?).await?;
-            },
+            step = steps.next(&applier) => follower.handle(step?).await?,
         }
     }
 }
@@ -192,7 +192,13 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
             Step::Block(block) if block.frontier.height() <= self.place.height => {}
             // The era has ended, so later blocks are void.
             Step::Block(_) if self.newcomer().is_some() => {}
-            Step::Block(block) => self.apply(block).await?,
+            Step::Block(block) => {
+                self.apply(block).await?;
+                // Members may be waiting for this guardian, and this is the block that it waits for.
+                if self.ordering.borrow().fresh_height == Some(self.place.height) {
+                    self.take_stock().await?;
+                }
+            }
             Step::Replayed => self.replayed = true,
             Step::Evidence(evidence) => self.evidence.accuse(Misconduct::Ordering(evidence)),
         }

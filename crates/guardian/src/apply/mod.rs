@@ -14,8 +14,9 @@ pub(crate) mod follow;
 use std::{collections::VecDeque, sync::Arc, vec};
 
 use commonware_runtime::Handle;
+use futures::FutureExt;
 use harbormint_ledger::{Ordered, ReadSet, keys};
-use harbormint_ordering::{Batch, Block, Event, Evidence, Frontier};
+use harbormint_ordering::{Batch, Block, Event, Events, Evidence, Frontier};
 use harbormint_protocol::GuardianId;
 use harbormint_store::SegmentCount;
 use tokio::sync::mpsc;
@@ -27,7 +28,7 @@ use crate::{
         checked::Checked,
         entries::{only_moves_the_cursor, vouched},
     },
-    limits::{FOLLOW_INTERVAL, STRETCH_BYTES_TARGET, STRETCHES_AHEAD_MAX},
+    limits::{BLOCKS_AHEAD_MAX, FOLLOW_INTERVAL, STRETCH_BYTES_TARGET, STRETCHES_AHEAD_MAX},
     metrics::Stage,
 };
 
@@ -40,6 +41,19 @@ struct Stretch {
     entries: Vec<Ordered>,
     /// What so many segments hold under their keys. It lacks all that is newer.
     sealed: (ReadSet, SegmentCount),
+}
+
+enum Prepared {
+    Ready(Stretch),
+    /// A batch could not be decoded yet. It may need a keyset that an earlier block announces.
+    Early(Vec<Batch<Checked>>),
+}
+
+/// The events on which work has begun, oldest first. While blocks wait, as in a replay, the later
+/// ones are decoded and looked up on other threads while the first is applied.
+pub(crate) struct Steps {
+    events: Events<Checked>,
+    ahead: VecDeque<Result<Step, harbormint_ordering::Error>>,
 }
 
 /// An [`Event`] on which work has begun.
@@ -62,12 +76,42 @@ pub(crate) struct BegunBlock {
 pub(crate) struct Stretches {
     height: u64,
     /// Those whose look-ups have begun, oldest first.
-    begun: VecDeque<Handle<Result<Stretch, Error>>>,
+    begun: VecDeque<Handle<Result<Prepared, Error>>>,
     rest: vec::IntoIter<Batch<Checked>>,
 }
 
+impl Steps {
+    pub fn new(events: Events<Checked>) -> Self {
+        Self { events, ahead: VecDeque::new() }
+    }
+
+    /// Cancelling the wait loses nothing.
+    pub async fn next<E: Runtime>(&mut self, applier: &Arc<Applier<E>>) -> Result<Step, Error> {
+        let begin = |event: Result<_, _>| event.map(|event| Step::begin(applier, event));
+        let step = match self.ahead.pop_front() {
+            Some(step) => step,
+            None => begin(self.events.recv().await),
+        };
+        while self.has_room()
+            && let Some(event) = self.events.recv().now_or_never()
+        {
+            self.ahead.push_back(begin(event));
+        }
+        Ok(step?)
+    }
+
+    fn has_room(&self) -> bool {
+        let bytes = self.ahead.iter().map(|step| match step {
+            Ok(Step::Block(block)) => block.bytes as usize,
+            _ => 0,
+        });
+        self.ahead.len() < BLOCKS_AHEAD_MAX
+            && bytes.sum::<usize>() < STRETCHES_AHEAD_MAX * STRETCH_BYTES_TARGET
+    }
+}
+
 impl Step {
-    pub fn begin<E: Runtime>(applier: &Arc<Applier<E>>, event: Event<Checked>) -> Self {
+    fn begin<E: Runtime>(applier: &Arc<Applier<E>>, event: Event<Checked>) -> Self {
         match event {
             Event::Block(Block { frontier, batches }) => Self::Block(BegunBlock {
                 bytes: batches.iter().map(|batch| batch.payload.len() as u64).sum(),
@@ -88,12 +132,8 @@ impl Stretches {
         height: u64,
         batches: Vec<Batch<Checked>>,
     ) -> Self {
-        // A batch that must still be decoded may need a keyset that an earlier block announces.
-        let are_decoded = batches.iter().all(|batch| batch.checked.is_some());
         let mut stretches = Self { height, begun: VecDeque::new(), rest: batches.into_iter() };
-        if are_decoded {
-            stretches.begin_more(applier);
-        }
+        stretches.begin_more(applier);
         stretches
     }
 
@@ -111,11 +151,15 @@ impl Stretches {
             state.books.skip_to(era_start, era);
             applier.show_books(&state.books);
         }
-        self.begin_more(applier);
         while let Some(stretch) = self.begun.pop_front() {
             self.begin_more(applier);
-            let decided =
-                stretch.await.or(Err(Error::Stopped))??.decide(applier, height, era).await?;
+            let stretch = match stretch.await.or(Err(Error::Stopped))?? {
+                Prepared::Ready(stretch) => stretch,
+                Prepared::Early(batches) => {
+                    Stretch::prepare_in_turn(applier, height, batches).await?
+                }
+            };
+            let decided = stretch.decide(applier, height, era).await?;
             announcer.send(decided).await.or(Err(Error::Stopped))?;
         }
         applier.metrics.observe(Stage::Apply, since, applier.context.current());
@@ -126,7 +170,7 @@ impl Stretches {
         while self.begun.len() < STRETCHES_AHEAD_MAX
             && let Some(batches) = next_stretch(&mut self.rest)
         {
-            let work = Stretch::prepare(applier.clone(), self.height, batches);
+            let work = Stretch::prepare_ahead(applier.clone(), batches);
             self.begun.push_back(applier.context.child("look_up").spawn(|_| work));
         }
     }
@@ -145,27 +189,33 @@ fn next_stretch(batches: &mut impl Iterator<Item = Batch<Checked>>) -> Option<Ve
 }
 
 impl Stretch {
-    async fn prepare<E: Runtime>(
+    async fn prepare_ahead<E: Runtime>(
         applier: Arc<Applier<E>>,
+        batches: Vec<Batch<Checked>>,
+    ) -> Result<Prepared, Error> {
+        let mut entries = Vec::new();
+        if !batches.iter().all(|batch| add_entries(&applier, batch, &mut entries)) {
+            return Ok(Prepared::Early(batches));
+        }
+        let sealed = look_up_sealed(&applier, &entries).await?;
+        Ok(Prepared::Ready(Self { sealed, entries, batches }))
+    }
+
+    /// For when all earlier batches have been applied.
+    async fn prepare_in_turn<E: Runtime>(
+        applier: &Applier<E>,
         height: u64,
         batches: Vec<Batch<Checked>>,
     ) -> Result<Self, Error> {
         let mut entries = Vec::new();
         for batch in &batches {
-            let in_lane = |entry| (GuardianId(batch.author), entry);
-            let decode = || vouched(&applier.seat.federation, &batch.payload);
-            if let Some(checked) = &batch.checked {
-                applier.metrics.observe(Stage::Order, checked.since, applier.context.current());
-                entries.extend(checked.entries.iter().cloned().map(in_lane));
-            } else if let Some(decoded) = applier.metrics.charge(Stage::Apply, decode) {
-                entries.extend(decoded.into_iter().map(in_lane));
-            } else {
+            if !add_entries(applier, batch, &mut entries) {
                 // Every guardian leaves out all of it.
                 tracing::error!(height, "skipping a malformed batch: more than f guardians cheat");
                 applier.metrics.void_batches.inc();
             }
         }
-        Ok(Self { sealed: look_up_sealed(&applier, &entries).await?, entries, batches })
+        Ok(Self { sealed: look_up_sealed(applier, &entries).await?, entries, batches })
     }
 
     async fn decide<E: Runtime>(
@@ -197,6 +247,23 @@ impl Stretch {
             });
         }
     }
+}
+
+/// Returns false, and adds none, if the batch cannot be decoded with the keysets that are known now.
+fn add_entries<E: Runtime>(
+    applier: &Applier<E>,
+    batch: &Batch<Checked>,
+    entries: &mut Vec<Ordered>,
+) -> bool {
+    let in_lane = |entry| (GuardianId(batch.author), entry);
+    if let Some(checked) = &batch.checked {
+        applier.metrics.observe(Stage::Order, checked.since, applier.context.current());
+        entries.extend(checked.entries.iter().cloned().map(in_lane));
+        return true;
+    }
+    let decode = || vouched(&applier.seat.federation, &batch.payload);
+    let decoded = applier.metrics.charge(Stage::Apply, decode);
+    decoded.map(|decoded| entries.extend(decoded.into_iter().map(in_lane))).is_some()
 }
 
 /// Waits for the repair of a damaged segment, since no block can be skipped.

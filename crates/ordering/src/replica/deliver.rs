@@ -9,7 +9,7 @@ use std::{
 };
 
 use commonware_runtime::Blob;
-use futures::future::try_join_all;
+use futures::{StreamExt, future::try_join_all, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use super::archive::Archive;
@@ -139,15 +139,23 @@ async fn run<C>(
     delivered: watch::Sender<u64>,
 ) -> Result<(), Error> {
     let read_room = Arc::new(Semaphore::new(room_bytes));
-    while let Some(job) = jobs.recv().await {
-        let event = match job {
-            Job::Send(event) => Some(event),
-            Job::Read(frontier, locations) => {
-                let bytes: usize = locations.iter().map(|it| it.length as usize).sum();
-                let room = read_room.clone().acquire_many_owned(bytes.min(room_bytes) as u32).await;
-                read(&reader, frontier, &locations).await?.map(|event| (event, room.ok()))
+    let carry_out = |job| {
+        let (read_room, reader) = (read_room.clone(), reader.clone());
+        async move {
+            match job {
+                Job::Send(event) => Ok::<_, Error>(Some(event)),
+                Job::Read(frontier, locations) => {
+                    let bytes: usize = locations.iter().map(|it| it.length as usize).sum();
+                    let room = read_room.acquire_many_owned(bytes.min(room_bytes) as u32).await;
+                    Ok(read(&reader, frontier, &locations).await?.map(|event| (event, room.ok())))
+                }
             }
-        };
+        }
+    };
+    // A replay would otherwise wait for the disk once for each block. Room is granted oldest first.
+    let mut done = stream::poll_fn(|cx| jobs.poll_recv(cx)).map(carry_out).buffered(EVENTS_MAX);
+    while let Some(event) = done.next().await {
+        let event = event?;
         let height = match &event {
             Some((Event::Block(block), _)) => block.frontier.height,
             _ => *delivered.borrow(),
