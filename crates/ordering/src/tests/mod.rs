@@ -22,6 +22,7 @@ mod repairs;
 mod rollbacks;
 mod rot;
 mod salvage;
+mod starts;
 mod steady;
 mod storms;
 mod stragglers;

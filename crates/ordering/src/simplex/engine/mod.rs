@@ -2,6 +2,7 @@
 
 pub(super) mod bridge;
 pub(super) mod clock;
+mod early;
 mod leap;
 pub(super) mod observer;
 pub(super) mod own_votes;
@@ -35,6 +36,7 @@ use tokio::sync::oneshot;
 use self::{
     bridge::{Absentees, Bridge},
     clock::Retimed,
+    early::Early,
     leap::Leaping,
     observer::{CertificateObserver, FALSE_FINALIZATION},
     own_votes::OwnVotes,
@@ -69,13 +71,15 @@ impl<S: Sender<PublicKey = PublicKey>> Engine<S> {
         mut context: Slowed<impl Runtime>,
         mut permit: oneshot::Receiver<Option<Finalization>>,
     ) -> Result<(), Error> {
+        let (own_votes, mut votes) = (self.votes.0, Early::new(self.votes.1));
         let floor = loop {
             select! {
                 floor = &mut permit => break floor.map_err(|_| Error::Stopped)?,
                 message = self.certificates.1.recv() => {
-                    self.watch(&mut context, message.map_err(|_| Error::Stopped)?);
+                    let message = message.map_err(|_| Error::Stopped)?;
+                    watch(&mut context, (&self.scheme, &self.bridge), &self.certificates.1, message);
                 },
-                message = self.votes.1.recv() => drop(message.map_err(|_| Error::Stopped)?),
+                kept = votes.keep_next() => kept.map_err(|_| Error::Stopped)?,
                 message = self.resolver.1.recv() => drop(message.map_err(|_| Error::Stopped)?),
             }
         };
@@ -88,7 +92,7 @@ impl<S: Sender<PublicKey = PublicKey>> Engine<S> {
             rng: ChaCha20Rng::from_rng(&mut context),
         };
         let (bridge, codec) = (&self.bridge, self.scheme.certificate_codec_config());
-        let votes = Leaping::votes(self.votes.1, bridge.clone(), |bytes: IoBuf| {
+        let votes = Leaping::votes(votes, bridge.clone(), |bytes: IoBuf| {
             Some(Vote::decode(bytes).ok()?.view().get())
         });
         let certificates = Leaping::certificates(observer, bridge.clone(), move |bytes: IoBuf| {
@@ -128,22 +132,26 @@ impl<S: Sender<PublicKey = PublicKey>> Engine<S> {
         };
         let resolver = (Retimed(self.resolver.0, context.clock().dial.clone()), self.resolver.1);
         let engine = simplex::Engine::new(context, config);
-        let _ = engine
-            .start((self.votes.0, votes), (self.certificates.0, certificates), resolver)
-            .await;
+        let _ =
+            engine.start((own_votes, votes), (self.certificates.0, certificates), resolver).await;
         Err(Error::Engine)
     }
+}
 
-    fn watch(&self, context: &mut impl Runtime, (peer, bytes): Message<PublicKey>) {
-        let certificate = Certificate::decode_cfg(bytes, &self.scheme.certificate_codec_config());
-        if let Ok(Certificate::Finalization(finalization)) = certificate
-            && finalization.view().get() > self.bridge.progress.borrow().finalized_view()
-        {
-            if finalization.verify(context, &self.scheme, &Sequential) {
-                self.bridge.finalized(finalization);
-            } else {
-                self.certificates.1.muter().mute(&peer, FALSE_FINALIZATION);
-            }
+fn watch(
+    context: &mut impl Runtime,
+    (scheme, bridge): (&Scheme, &Bridge),
+    certificates: &Inbox,
+    (peer, bytes): Message<PublicKey>,
+) {
+    let certificate = Certificate::decode_cfg(bytes, &scheme.certificate_codec_config());
+    if let Ok(Certificate::Finalization(finalization)) = certificate
+        && finalization.view().get() > bridge.progress.borrow().finalized_view()
+    {
+        if finalization.verify(context, scheme, &Sequential) {
+            bridge.finalized(finalization);
+        } else {
+            certificates.muter().mute(&peer, FALSE_FINALIZATION);
         }
     }
 }
