@@ -166,6 +166,24 @@ mod tests {
         assert_eq!(least.lane_window_bytes(7), BLOCK_LANE_BYTES_MAX);
     }
 
+    /// It counts only the cheats' lanes, and what they have sent that waits to be read.
+    #[test]
+    fn what_cheats_can_make_a_guardian_hold_fits_in_its_setting() {
+        use harbormint_ordering::{limits::LANE_HELD_WINDOWS_MAX, tariffs};
+        let guardians = harbormint_protocol::limits::GUARDIANS_MAX;
+        let assert_fits = |mb| {
+            let memory = Memory::of(Some(mb)).unwrap();
+            let window = memory.lane_window_bytes(guardians);
+            let lane = LANE_HELD_WINDOWS_MAX * window.max(BLOCK_LANE_BYTES_MAX);
+            let unread: usize =
+                tariffs(guardians, window).iter().map(|it| it.queue_bytes_max).sum();
+            let held = (guardians - 1) / 3 * (lane + unread);
+            assert!(held as u64 <= memory.rest_bytes, "cheats take {held} bytes of {memory:?}");
+        };
+        assert_fits(2048);
+        harbormint_known_bug::fails(583, "cheats take", || assert_fits(MEMORY_MB_MIN));
+    }
+
     #[test]
     fn neighbours_in_a_slice_count_against_its_limit() {
         let root = tempfile::tempdir().unwrap();

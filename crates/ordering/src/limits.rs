@@ -34,7 +34,7 @@ pub(crate) const LANE_WINDOW_BLOCKS: usize = 16;
 /// How many windows of a lane are held unasked. Two, since we may lag behind its author.
 pub(crate) const LANE_PUSHED_WINDOWS_MAX: usize = 2;
 /// How many are held before we fetch only what we cannot do without.
-pub(crate) const LANE_HELD_WINDOWS_MAX: usize = 4;
+pub const LANE_HELD_WINDOWS_MAX: usize = 4;
 /// A leader is not blamed if it fetches and checks a lane only this fast: 50 Mbit/s.
 pub(crate) const LANE_SLOW_BYTES_PER_S: usize = 6 << 20;
 /// Blocks kept from each peer that no certificate vouches for yet.
