@@ -28,8 +28,15 @@ pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// So much of a longer message ends a silence too. A connection thus needs 13 kbit/s.
 pub const SIGN_OF_LIFE_BYTES: usize = 16 << 10;
 
-/// A missing peer is dialled again after one to two times this long.
+/// A missing peer is dialled again after one and a half times this long.
 pub const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Guardians that start together find each other's ports closed at first. So a start's first so many
+/// dials to each peer come sooner,
+pub const FIRST_DIALS: usize = 8;
+
+/// after one to two times this long.
+pub const FIRST_DIALS_INTERVAL: Duration = Duration::from_millis(40);
 
 /// The pause between dials to different peers, so that reaching thirty takes 0.3 s.
 pub const DIAL_SPACING: Duration = Duration::from_millis(10);

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use commonware_macros::select;
 use commonware_runtime::{
@@ -21,7 +22,9 @@ use tokio::sync::mpsc;
 
 use super::knock::{KNOCK_BYTES, Knocks};
 use super::links::Links;
-use crate::limits::{ADDRESS_HEAD_START, HANDSHAKE_TIMEOUT, UNKNOWN_CALLERS_MAX};
+use crate::limits::{
+    ADDRESS_HEAD_START, FIRST_DIALS, HANDSHAKE_TIMEOUT, REDIAL_INTERVAL, UNKNOWN_CALLERS_MAX,
+};
 use crate::race::race;
 use crate::version::{self, Complaints};
 use crate::{Holder, Quota, descriptors_max};
@@ -32,8 +35,8 @@ pub struct Gate<E: Network> {
     /// Until it is bound.
     knocked: Mutex<Option<mpsc::Receiver<Connection<E>>>>,
     is_first: bool,
-    /// How often each guardian has been dialled.
-    attempts: Mutex<BTreeMap<u8, usize>>,
+    /// How often each guardian has been dialled, and when last.
+    attempts: Mutex<BTreeMap<u8, (usize, SystemTime)>>,
 }
 
 struct Shared<E: Network> {
@@ -103,7 +106,12 @@ impl<E: Network + Clock + Resolver> Network for Gate<E> {
     async fn dial(&self, alias: SocketAddr) -> Result<(SinkOf<E>, StreamOf<E>), Error> {
         let IpAddr::V4(alias) = alias.ip() else { return Err(Error::ConnectionFailed) };
         let ([_, _, peer, _], Shared { context, links, .. }) = (alias.octets(), &*self.shared);
-        let attempt = *self.attempts.lock().entry(peer).and_modify(|it| *it += 1).or_default();
+        let (attempt, last) =
+            self.attempts.lock().get(&peer).copied().unwrap_or((0, context.current()));
+        if attempt >= FIRST_DIALS {
+            context.sleep_until(last + REDIAL_INTERVAL * 3 / 2).await;
+        }
+        self.attempts.lock().insert(peer, (attempt + 1, context.current()));
         let addresses = links.addresses(peer.into());
         let count = addresses.len();
         let call = async |place: usize| {

@@ -142,7 +142,8 @@ fn settings<E: Clock>(
         send_batch_size: limits::WRITE_BATCH_MESSAGES_MAX,
         handshake_timeout: limits::HANDSHAKE_TIMEOUT,
         dial_timeout: limits::DIAL_TIMEOUT,
-        peer_connection_cooldown: limits::REDIAL_INTERVAL,
+        // The gate spaces out the later ones.
+        peer_connection_cooldown: limits::FIRST_DIALS_INTERVAL,
         dial_frequency: limits::DIAL_SPACING,
         ping_frequency: limits::PING_INTERVAL,
         block_duration: limits::BAN_DURATION,

@@ -132,6 +132,23 @@ fn a_restarted_guardian_is_back_within_a_second() {
 }
 
 #[test]
+fn a_guardian_that_starts_a_moment_after_its_caller_is_reached_at_once() {
+    simulate(|context| async move {
+        context.resolver_register("proxy.example", Some(vec![local(0).ip()]));
+        let _link = Link::open(&context, local(101), local(201), Duration::from_millis(1)).await;
+        let mut caller = start(&context, config(0, 2, 200));
+        context.sleep(Duration::from_millis(50)).await;
+        let mut late = start(&context, config(1, 2, 201));
+        context.sleep(Duration::from_millis(140)).await;
+        caller.sender.send(Recipients::All, vec![1], false);
+        select! {
+            message = late.receiver.recv() => assert_eq!(message.unwrap().0, caller.key),
+            () = context.sleep(Duration::from_secs(1)) => panic!("they were not connected yet"),
+        }
+    });
+}
+
+#[test]
 fn a_connection_that_died_in_silence_is_replaced() {
     simulate(|context| async move {
         let (mut guardians, links) = federation(&context, 2, Duration::from_millis(40)).await;
