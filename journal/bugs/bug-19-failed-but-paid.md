@@ -85,6 +85,6 @@ If a write failed after the operation was on disk, the call threw, the form show
 
 `Wallet.finish` no longer throws: after any error it returns the operation as it stands, and the screen goes to its page, which says not to do it again. A call that throws has paid nobody and never will. The first screen says when the browser cannot save the wallet (704). A restore that has begun and cannot end throws 722.
 
-`web/test/endings.test.ts` fills the disk at every write of each kind of payment. It failed before the fix for a lock, a redemption and a deposit. The first case is in `web/browser-test/mishaps.test.ts`, and failed in Chromium against the binary before the fix. A second there keeps the storage full.
+`web/test/endings.test.ts` fills the disk at every write of each kind of payment. It failed before the fix for a lock, a redemption and a deposit. The first case is in `web/browser-test/full-storage.test.ts`, and failed in Chromium against the binary before the fix. A second there keeps the storage full.
 
 The rule rests on the store: a write that is rejected must have changed nothing. IndexedDB promises that, but Chromium does not keep it ([bug 95](bug-95-aborted-and-yet-paid.md)). The full disk is a `put` that throws, not a real one.

@@ -12,7 +12,7 @@ A page that was opened while the disk was full said for good that the browser st
 **The fix.** Every failure of [the store](../../web/core/wallet/store/browser-store.ts) is error 704 and ends the connection, and the next call connects anew. That may bring back [an aborted commit](bug-95-aborted-and-yet-paid.md), so a new connection first writes again what it finds.
 The screens read the wallet every 3 s. While that fails, or the wallet cannot be opened, the warning takes the first screen's place. The first screen also shows every error of `resume` but silence.
 
-**The tests.** `a till whose storage was closed on it…` and `a page whose storage cannot be opened…` in `web/browser-test/mishaps.test.ts` failed before the fix.
+**The tests.** `a till whose storage was closed on it…` and `a page whose storage cannot be opened…` in `web/browser-test/closed-storage.test.ts` failed before the fix.
 In the first cases, on a really full file system, the till reissues the token by itself and the payer's `take-back` is refused, in 4 of 4 runs.
 
 **What it cost.** One more read of the purse every 3 s. The backup cannot be shown while the database cannot be opened, in a page that has not yet read it.
@@ -29,7 +29,7 @@ In the first cases, on a really full file system, the till reissues the token by
 
 **The fix.** While the store cannot be read, [`backup` and `words`](../../web/core/wallet/wallet.ts) answer from the purse that was read last. The warning offers the backup also when the storage fails later. `Runner.sync` changes nothing, so its error is 704 and never 722. The screens also try every 3 s before the first `overview` has worked.
 
-**The tests.** `a page that is opened while every commit is aborted…` and `a page whose commits are aborted from some time on…` in `web/browser-test/mishaps.test.ts` abort the transaction, and failed before the fix.
+**The tests.** `a page that is opened while every commit is aborted…` and `a page whose commits are aborted from some time on…` in `web/browser-test/full-storage.test.ts` abort the transaction, and failed before the fix.
 In the first case the words show at 3 of 3 presses, and the first screen comes back by itself.
 
 **What it cost.** A copy of the purse stays in memory. Such a backup may lack the payee of a locked payment that was made since the last read.

@@ -14,7 +14,7 @@ export function townWith(...options: string[]) {
   after(() => Promise.all([browser.close(), mint.stop()]));
   afterEach(async () => {
     await Promise.all(browser.contexts().map((context) => context.close()));
-    assert.deepEqual(Phone.errors, []);
+    assert.deepEqual(Phone.errors.splice(0), []);
   });
   return {
     mint,

@@ -53,7 +53,8 @@ export function BackupCard(props: {
   );
 }
 
-function Contents({ backup, forget }: { backup: Backup; forget(): void }): VNode {
+function Contents({ backup, forget }: { backup: Backup; forget(): Promise<void> }): VNode {
+  const forgetting = useTask();
   return (
     <>
       <ol class="words" aria-label="Words">
@@ -78,7 +79,7 @@ function Contents({ backup, forget }: { backup: Backup; forget(): void }): VNode
           <small>
             Anyone who uses this browser can read these. They may have money at the reserve.
           </small>
-          <button onClick={forget}>Forget them</button>
+          <Form task={forgetting} action="Forget them" isMinor onSubmit={forget} />
         </details>
       )}
     </>

@@ -134,7 +134,12 @@ function openDatabase(name: string): Promise<IDBDatabase> {
     // Release 977a911 asks for version 1, so it cannot open a purse that it would misread.
     const opening = indexedDB.open(name, 2);
     opening.onupgradeneeded = ({ oldVersion }) => {
-      if (oldVersion === 0) opening.result.createObjectStore(TABLE);
+      try {
+        if (oldVersion === 0) opening.result.createObjectStore(TABLE);
+      } catch (error) {
+        reject(error);
+        abort(opening.transaction!);
+      }
     };
     const cancel = afterRunning(STORAGE_OPEN_MS_MAX, () => {
       opening.onsuccess = () => opening.result.close();
@@ -176,16 +181,28 @@ function commit(database: IDBDatabase, edit: (get: Get) => Changes) {
     fetching(table, write, (outcome) => {
       if (!("error" in outcome)) return;
       resolve(outcome);
-      transaction.abort();
+      abort(transaction);
     });
   });
 }
 
 /** A tab that is paused in a write keeps its turn, and the browser lets the others wait for a minute. */
 function rejectUnlessServed(transaction: IDBTransaction, reject: (error: unknown) => void): void {
-  const cancel = afterRunning(STORAGE_TURN_MS_MAX, () => (reject(busy()), transaction.abort()));
-  transaction.objectStore(TABLE).getKey(HEAD).onsuccess = cancel;
+  const served = transaction.objectStore(TABLE).getKey(HEAD);
+  const giveUp = () => reject(abort(transaction) ? busy() : unwritable());
+  const cancel = afterRunning(STORAGE_TURN_MS_MAX, giveUp);
+  served.onsuccess = cancel;
   transaction.onabort = () => (cancel(), reject(transaction.error));
+}
+
+/** False if it has ended already. The browser may end one at any moment, and send no event for that. */
+function abort(transaction: IDBTransaction): boolean {
+  try {
+    transaction.abort();
+    return true;
+  } catch {
+    return false;
+  }
 }
 
 /**
@@ -210,7 +227,12 @@ function fetching<T>(
 ): void {
   const requests = new Map<string, IDBRequest>();
   const fetch = (keys: string[]) => {
-    for (const key of keys) requests.set(key, table.get(key));
+    try {
+      for (const key of keys) requests.set(key, table.get(key));
+    } catch {
+      // The browser has ended the transaction, and its error must not pass for one of `work`.
+      throw unwritable();
+    }
     // A transaction answers in order.
     requests.get(keys.at(-1)!)!.onsuccess = run;
   };
