@@ -71,6 +71,12 @@ fn a_listed_gateway_has_its_full_rate_from_its_first_second() {
 #[test]
 fn a_new_gateway_in_a_flood_has_its_full_rate_from_its_second_second() {
     simulate_one_epoch_on(SEED, 4, async |world| {
+        for number in 0..4 {
+            world.stop(number);
+            world.setups[usize::from(number)].free_time_per_second = 3 * FREE_TIME_PER_SECOND;
+            world.start(number);
+            world.wait_until_live().await;
+        }
         deposit(world).await;
         let request = largest_deposit(world, &world.client).await;
         submit(&world.client, &request).await.unwrap();
