@@ -325,7 +325,7 @@ all of that. Up to 1,024 callers wait for their knock, each for 20 s, and the so
 QUIC's parser hears only a peer, a worker, a listed gateway, or one of 32 clients that have brought an accepted request. Each gets one connection with one stream each way, on a socket of its own that the kernel filters by address and port.
 Such a client can make a guardian hold 2 MiB in each direction, and the others 8. Clients' QUIC runs on the strangers' runtime. The usual handshake and cipher run inside it.
 A false parity packet yields at most one datagram of its own length, which QUIC drops as it does any forgery.
-What is left: those parties, and anyone who can forge their address and port, reach the parser, and a panic there stops the guardian. Clients from eight addresses can [keep unlisted gateways on TCP](bugs/bug-850-eight-addresses-take-quic.md).
+What is left: those parties, and anyone who can forge their address and port, reach the parser, and a panic there stops the guardian. Clients that outwork an unlisted gateway on all 32 links can [keep it on TCP](bugs/bug-850-eight-addresses-take-quic.md).
 
 - packets: `quic::`
 

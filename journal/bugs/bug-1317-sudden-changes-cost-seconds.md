@@ -4,7 +4,7 @@
 
 | when | what it costs | why |
 |---|---|---|
-| the load steps from idle to nearly the highest rate | a p99 of 1.5 to 1.7 s, [for two seconds](../ordering-while-verifying.md) | We guess that the first batches are proposed on an idle mint's estimate. |
+| the load steps from idle to nearly the highest rate | a p99 of 1.5 to 1.7 s, [for two seconds](../ordering-while-verifying.md) | An idle gateway's sessions had no earnings. They now [borrow](../first-seconds.md#loans), which ended the delay at a small scale. It was not run again near the highest rate. |
 | a disk that every quorum needs turns slow | a stall of up to a second | Timeouts must first grow to what that disk needs. |
 | a gateway falls silent | 2 s for `balance`, and for a payment if it is the only gateway. `pay-many` and a shop wait 10 s once. | [A probe](../a-vanished-gateway.md) needs a second gateway to compare with, and only single payments send one. |
 

@@ -41,4 +41,7 @@ So the sweep holds a guardian near its threshold, for 7% more CPU while it is th
 
 The ledger's newest entries follow the charter, and what a cheat can make a guardian hold follows the protocol. Neither follows the setting, so a small one can still be exceeded.
 
-No test is expected to fail for this. [`tight_memory.toml`](../../workloads/tight_memory.toml) holds guardians to their setting, but has no cheat.
+A final block may order 8 MiB of any lane, so a guardian must be able to hold that of each cheat. A bound below it would take a change of the protocol, or a store for batches that are not final yet.
+
+guardian: `what_cheats_can_make_a_guardian_hold_fits_in_its_setting` is expected to fail. It adds up the bounds on ten cheats' lanes and unread messages, which fit in 2,048 MB and not in 384.
+It measures no process, and no test counts the newest entries. [`tight_memory.toml`](../../workloads/tight_memory.toml) holds guardians to their setting, but has no cheat.

@@ -1,6 +1,6 @@
 # Bug 78: in a flood from hundreds of addresses, a new gateway at a busy mint is slow
 
-**Mended** for a gateway that is listed, and for any other from its first accepted request: see [the end](#the-fix). Their members got far under a quarter of their rate. No answer was wrong.
+**Mended** for a gateway that is listed, and for any other from its first sound request: see [the end](#the-fix). Their members got far under a quarter of their rate. No answer was wrong.
 
 ## How it showed
 
@@ -58,4 +58,10 @@ The two rules leave little room between them, and it gets 19 parts for 20.
 **A list.** A gateway may prove a key in its handshake, and a guardian that lists the key gives it earnings from the start. They belong to the key, so dialling again brings no more.
 In the simulator, at guardians with little free time, a listed gateway served all 300 requests of its first second within 600 ms, and one that was not listed under half.
 
-The second and third rows of the table, and a new proxy that has had no request accepted, are as they were for a client that is not listed.
+**Loans.** A gateway that was not listed still had no earnings until its first requests were ordered, and waited for free time to reserve their price. It now [borrows that](../first-seconds.md#loans).
+In the simulator, `a_listed_gateway_has_its_full_rate_from_its_first_second` asks the same of one that is not listed, and was expected to fail there.
+`a_new_gateway_in_a_flood_has_its_full_rate_from_its_second_second` adds collects from 120 addresses, at guardians with 30 ms of free time a second. Of 300 requests in each of four seconds, it serves 264, 300, 300 and 300 within 600 ms, and without the loans 1, 0, 0 and 0.
+Its first form had 250 ms of free time, and passed without them too.
+
+What stays cannot be told apart: the handshake and first job of a gateway that is not listed wait their turn among the flood's.
+A flood that has notes can also empty the fund, with requests that are sound and then lose. A new gateway is then as slow as it was before the loans.
