@@ -2,17 +2,19 @@
 
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
-use borsh::BorshDeserialize;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use harbormint_protocol::{
-    Chain, Eras, Federation, Guardian, HeadReport, Invite, Link, Nonce, ShownReceipt, decode,
-    limits::AMENDMENT_BYTES_MAX,
+    Chain, Eras, Federation, Guardian, HeadReport, Invite, Link, Nonce, ShownReceipt,
 };
-use harbormint_transport::{http::proxy::Proxy, read_body};
-use reqwest::{Client, StatusCode};
+use harbormint_transport::http::proxy::Proxy;
+use reqwest::StatusCode;
 use tokio::time::{sleep, timeout};
 
-use crate::{Config, gateway::Failure};
+use crate::{
+    Config,
+    gateway::{Failure, Gateway, Http},
+    pages::{Pages, Server, get},
+};
 
 /// With a guardian's ballots, the id of the amendment that its ledger has carried, and that is no link yet.
 pub const CARRIED_HEADER: &str = "harbormint-carried";
@@ -28,7 +30,7 @@ const WITNESS_TIMEOUT: Duration = Duration::from_secs(6);
 ///
 /// It fails if the server does not answer, or shows a false link. The links before that stay.
 pub async fn follow(federation: &Federation, url: &str, proxy: &Proxy) -> Result<(), Failure> {
-    follow_with(&proxy.client_for(url).build()?, federation, url).await
+    follow_with(&Server(proxy.client_for(url).build()?, url), federation).await
 }
 
 /// [`follow`] at a gateway. It also drops the links that a signed restart has lost, on the word of t guardians.
@@ -37,12 +39,19 @@ pub async fn follow_gateway(
     url: &str,
     proxy: &Proxy,
 ) -> Result<(), Failure> {
-    let http = &proxy.client_for(url).build()?;
+    follow_at_gateway(federation, &Gateway::via(url, proxy)?).await
+}
+
+/// The same, over a connection that other calls share.
+pub(crate) async fn follow_at_gateway(
+    federation: &Federation,
+    http: &Gateway<impl Http>,
+) -> Result<(), Failure> {
     let reports = |_, nonce, over| async move {
         let query = if over == 0 { String::new() } else { format!("?over={over}") };
-        get(http, url, format!("head/{nonce}{query}")).await.ok().flatten()
+        get(http, format!("head/{nonce}{query}")).await.ok().flatten()
     };
-    follow_and_drop(http, federation, url, reports).await
+    follow_and_drop(http, federation, reports).await
 }
 
 /// The same at one guardian. It asks the others only if that one lacks a link.
@@ -53,7 +62,7 @@ pub async fn follow_guardian(
 ) -> Result<(), Failure> {
     let reports =
         |theirs, nonce, over| async move { Some(head_reports(&theirs, nonce, over, proxy).await) };
-    follow_and_drop(&proxy.client_for(url).build()?, federation, url, reports).await
+    follow_and_drop(&Server(proxy.client_for(url).build()?, url), federation, reports).await
 }
 
 /// What the guardians say of their last amendment.
@@ -69,7 +78,7 @@ pub async fn head_reports(
     let patience = if over == 0 { HEAD_TIMEOUT } else { WITNESS_TIMEOUT };
     let ask_at = |id, site: Guardian| async move {
         let http = proxy.client_for(&site.url).timeout(patience).build().map_err(drop)?;
-        let report = get::<HeadReport>(&http, &site.url, format!("head/{nonce}")).await;
+        let report = get::<HeadReport>(&Server(http, &site.url), format!("head/{nonce}")).await;
         report.ok().flatten().filter(|it| it.guardian() == id).ok_or(())
     };
     let ask = |id| federation.reach(id, move |site| ask_at(id, site));
@@ -91,7 +100,7 @@ pub async fn head_reports(
 pub async fn eras(federation: &Federation, proxy: &Proxy, patience: Duration) -> Eras {
     let ask_at = |site: Guardian| async move {
         let http = proxy.client_for(&site.url).timeout(patience).build().ok()?;
-        eras_at(&http, federation, &site.url).await
+        eras_at(&Server(http, &site.url), federation).await
     };
     let shown = join_all(federation.all_sites().into_iter().map(ask_at)).await;
     let longer = |known, it: Eras| if it.extends(&known, federation) { it } else { known };
@@ -102,7 +111,7 @@ pub async fn eras(federation: &Federation, proxy: &Proxy, patience: Duration) ->
 pub async fn quorum_eras(federation: &Federation, proxy: &Proxy) -> Eras {
     let ask_at = |site: Guardian| async move {
         let http = proxy.client_for(&site.url).timeout(WITNESS_TIMEOUT).build().map_err(drop)?;
-        get::<Eras>(&http, &site.url, "eras".into()).await.ok().flatten().ok_or(())
+        get::<Eras>(&Server(http, &site.url), "eras".into()).await.ok().flatten().ok_or(())
     };
     let ask = |id| federation.reach(id, ask_at);
     let mut calls = FuturesUnordered::from_iter(federation.guardian_ids().map(ask));
@@ -116,14 +125,14 @@ pub async fn quorum_eras(federation: &Federation, proxy: &Proxy) -> Eras {
     longest
 }
 
-async fn eras_at(http: &Client, federation: &Federation, url: &str) -> Option<Eras> {
-    get::<Eras>(http, url, "eras".into()).await.ok()?.filter(|it| it.verify(federation))
+async fn eras_at(http: &impl Pages, federation: &Federation) -> Option<Eras> {
+    get::<Eras>(http, "eras".into()).await.ok()?.filter(|it| it.verify(federation))
 }
 
-async fn follow_with(http: &Client, federation: &Federation, url: &str) -> Result<(), Failure> {
+async fn follow_with(http: &impl Pages, federation: &Federation) -> Result<(), Failure> {
     loop {
         let number = federation.amendments().0.len() + 1;
-        let Some(link) = get(http, url, format!("amendments/{number}")).await? else {
+        let Some(link) = get(http, format!("amendments/{number}")).await? else {
             return Ok(());
         };
         federation.follow(&[link]);
@@ -139,26 +148,25 @@ async fn follow_with(http: &Client, federation: &Federation, url: &str) -> Resul
 /// `reports` is given the mint as that server has it, whose roster may be another than ours, and
 /// how many reports have been too few.
 async fn follow_and_drop<F: Future<Output = Option<Vec<HeadReport>>>>(
-    http: &Client,
+    http: &impl Pages,
     federation: &Federation,
-    url: &str,
     reports: impl Fn(Federation, Nonce, usize) -> F,
 ) -> Result<(), Failure> {
     let (mint, ours) = (federation.id(), federation.amendments());
-    let followed = follow_with(http, federation, url).await;
+    let followed = follow_with(http, federation).await;
     let is_unchanged = || federation.amendments().head(mint) == ours.head(mint);
     let proven = async {
         is_unchanged().then_some(())?;
-        let shared = count_shared(http, &ours, url).await.filter(|it| *it < ours.0.len())?;
+        let shared = count_shared(http, &ours).await.filter(|it| *it < ours.0.len())?;
         let theirs = federation.with_amendments(&Chain(ours.0[..shared].to_vec()));
-        follow_with(http, &theirs, url).await.ok()?;
+        follow_with(http, &theirs).await.ok()?;
 
         // The server could add lost links after the head, or leave out true ones before it.
         let (nonce, mut over) = (Nonce(rand::random()), 0);
         let chain = loop {
             let reports = reports(theirs.share(), nonce, over).await?;
             // The guardians may have gone on by a link meanwhile.
-            follow_with(http, &theirs, url).await.ok()?;
+            follow_with(http, &theirs).await.ok()?;
             let agreed = |client: &Federation| {
                 HeadReport::agreed(&reports, &theirs.amendments(), client, nonce)
             };
@@ -170,8 +178,8 @@ async fn follow_and_drop<F: Future<Output = Option<Vec<HeadReport>>>>(
                 .then_some(())?;
             over = reports.len();
         };
-        let may_drop = spares_receipt(http, federation, &chain, url).await
-            && accounts_for_seatings(http, federation, &chain, url).await;
+        let may_drop = spares_receipt(http, federation, &chain).await
+            && accounts_for_seatings(http, federation, &chain).await;
         (may_drop && is_unchanged()).then_some(chain)
     };
     let Some(chain) = proven.await else { return followed };
@@ -181,9 +189,9 @@ async fn follow_and_drop<F: Future<Output = Option<Vec<HeadReport>>>>(
 
 /// How many of our links the server at `url` has too. If it lacks the last, an earlier amendment that
 /// has been made again, with other endorsements, counts as lost too.
-async fn count_shared(http: &Client, ours: &Chain, url: &str) -> Option<usize> {
+async fn count_shared(http: &impl Pages, ours: &Chain) -> Option<usize> {
     for (index, link) in ours.0.iter().enumerate().rev() {
-        let shown = get::<Link>(http, url, format!("amendments/{}", index + 1)).await.ok()?;
+        let shown = get::<Link>(http, format!("amendments/{}", index + 1)).await.ok()?;
         let is_last = index + 1 == ours.0.len();
         if shown.is_some_and(|it| it == *link || is_last && it.amendment == link.amendment) {
             return Some(index + 1);
@@ -195,17 +203,12 @@ async fn count_shared(http: &Client, ours: &Chain, url: &str) -> Option<usize> {
 /// Whether `chain` has all our seatings, or a signed restart can have lost the others.
 ///
 /// Disk images of an earlier roster report their head as truly as a restarted mint does, but show no restart.
-async fn accounts_for_seatings(
-    http: &Client,
-    federation: &Federation,
-    chain: &Chain,
-    url: &str,
-) -> bool {
+async fn accounts_for_seatings(http: &impl Pages, federation: &Federation, chain: &Chain) -> bool {
     let ours = federation.amendments();
     let kept = ours.0.iter().take_while(|it| chain.passes(federation.id(), it.amendment.id()));
     let roster = kept.filter_map(|it| it.amendment.seating()).count() as u32;
     roster == ours.roster_number()
-        || eras_at(http, federation, url)
+        || eras_at(http, federation)
             .await
             .is_some_and(|it| it.last_restarted_roster() >= Some(roster))
 }
@@ -214,16 +217,14 @@ async fn accounts_for_seatings(
 ///
 /// Otherwise the guardians have gone back to before a seating. The receipt is then held with the links
 /// that they need to check it, and halts them.
-async fn spares_receipt(http: &Client, federation: &Federation, chain: &Chain, url: &str) -> bool {
+async fn spares_receipt(http: &impl Pages, federation: &Federation, chain: &Chain) -> bool {
     let Some(held) = federation.held_receipt().filter(|it| it.was_signed(federation)) else {
         return true;
     };
     // An earlier round may have given it the very seatings that `chain` lacks.
     let held = ShownReceipt { seatings: Vec::new(), ..held };
     let is_spared = held.was_signed(&federation.with_amendments(chain))
-        || eras_at(http, federation, url)
-            .await
-            .is_some_and(|it| held.position() <= it.written_off());
+        || eras_at(http, federation).await.is_some_and(|it| held.position() <= it.written_off());
     if !is_spared {
         tracing::error!(
             position = %held.position(),
@@ -235,20 +236,6 @@ async fn spares_receipt(http: &Client, federation: &Federation, chain: &Chain, u
         held.with_seatings(lost).into_iter().for_each(|it| federation.hold_receipt(it));
     }
     is_spared
-}
-
-/// `None` if the server has no such page.
-async fn get<T: BorshDeserialize>(
-    http: &Client,
-    url: &str,
-    page: String,
-) -> Result<Option<T>, Failure> {
-    let response = http.get(format!("{}/{page}", url.trim_end_matches('/'))).send().await?;
-    if response.status() == StatusCode::NOT_FOUND {
-        return Ok(None);
-    }
-    let bytes = read_body(&mut response.error_for_status()?, AMENDMENT_BYTES_MAX).await?;
-    Ok(Some(decode(&bytes.ok_or("its amendment is too large")?)?))
 }
 
 /// [`follow`] at all guardians at once, until t have answered. It waits for each for at most `patience`.

@@ -27,6 +27,7 @@ mod evidence;
 pub mod gateway;
 mod limits;
 mod metrics;
+mod pages;
 mod poll;
 mod quorum;
 mod request;

@@ -33,7 +33,8 @@ pub use json::quote_large_numbers;
 pub use network::Network;
 pub use network::delivery::ShopRefusal;
 pub use network::join::{fetch_federation, fetch_federation_at, fetch_federation_via};
-pub use network::retries::{Miss, Routes};
+pub use network::miss::Miss;
+pub use network::retries::Routes;
 pub use network::route::Route;
 pub use operation::{
     Cause, DepositStep, Destination, Kind, Operation, RedeemStep, RestoreStep, Status,

@@ -122,20 +122,41 @@ pub const SHARED_COUNTER_STEP: u64 = 32;
 /// With fewer fresh counters left, the wallet asks whether a token is spent before it uses one on it.
 pub const FRESH_COUNTERS_MIN: usize = 48;
 
-/// How long one route may be silent before the next is tried as well.
+/// How long a route may give no sign of life before the next is tried as well.
 pub const ROUTE_TIMEOUT_MS: u64 = 2_000;
 
 /// The same for requests that the wallet sends by the dozen, and that so wait for each other.
 pub const BULK_TIMEOUT_MS: u64 = 10_000;
 
+/// The same for a gateway that shows signs of life, and for gateways that say "try later" before the
+/// guardians are dialled. A gateway that swallows requests costs this much.
+pub const LIVE_GATEWAY_TIMEOUT_MS: u64 = 12_000;
+
+/// How long each question may hold up a command that is about something else.
+pub const FIRST_QUESTIONS_TIMEOUT_MS: u64 = 5_000;
+
+/// For so long an answer to those shows that the mint is open.
+pub(crate) const ANSWER_FRESH_MS: u64 = 2_000;
+
 /// A gateway that has been silent for so long is probed. A mint that is well answers sooner.
-pub const PROBE_AFTER_MS: u64 = 700;
+pub const PROBE_AFTER_MS: u64 = 550;
 
-/// The next gateway is probed this much later, and gets the question too if it answers first.
-pub const PROBE_HEAD_START_MS: u64 = 100;
+/// The next gateway is probed at least this much later, and gets the question too if it answers first.
+pub const PROBE_HEAD_START_MS: u64 = 150;
 
-/// How long a route that has failed is left alone.
+/// If that answer takes longer than this,
+pub(crate) const PROBE_QUICK_MS: u64 = 400;
+/// the silent gateway is given so many times the excess on top.
+pub(crate) const PROBE_SLOWNESS_FACTOR: u32 = 3;
+
+/// How long a route that has failed is left alone, at least.
 pub const RETRY_DELAY_MS: u64 = 500;
+
+/// The longest pause after the first call that breaks off.
+pub(crate) const BROKEN_PAUSE_MS: u64 = 250;
+
+/// Those two double with each failure, up to this. So all who wait are back this soon after a crowd has gone.
+pub const BACKOFF_MS_MAX: u64 = 8_000;
 
 /// The first pause after "try later" is at most [`ROUTE_TIMEOUT_MS`], and each next one at most this many
 /// times that. The second is then under 5 s, and a mint that stays busy is asked five times in 30 s.

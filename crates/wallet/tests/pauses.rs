@@ -51,7 +51,5 @@ fn a_wallet_does_not_multiply_its_calls_to_gateways_that_are_behind() {
     runtime.block_on(routes.ask(Duration::from_secs(30), |calls| call(calls, 10).map(Ok))).unwrap();
 
     // That is room for a second gateway, and for one probe.
-    harbormint_known_bug::fails(1302, "calls for one request", || {
-        assert!(calls.load(Relaxed) <= 3, "{calls:?} calls for one request");
-    });
+    assert!(calls.load(Relaxed) <= 3, "{calls:?} calls for one request");
 }

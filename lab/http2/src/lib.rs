@@ -55,7 +55,7 @@ impl Http for Http2 {
     async fn call(
         &self,
         method: Method,
-        path: &'static str,
+        path: &str,
         headers: HeaderMap,
         body: Bytes,
     ) -> Result<Response, Failure> {

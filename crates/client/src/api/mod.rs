@@ -70,16 +70,24 @@ pub trait Mint: Send + Sync {
         transfer: TransferId,
     ) -> impl Future<Output = Result<Certificate<Deposit>, Error>> + Send;
 
-    /// Has `federation` follow the amendments that are to be had this way. Returns whether there was an answer.
+    /// Has `federation` follow the amendments that are to be had this way.
     ///
     /// Sessions carry none, so by default it learns nothing.
-    fn follow_amendments(&self, _federation: &Federation) -> impl Future<Output = bool> + Send {
-        async { true }
+    fn follow_amendments(
+        &self,
+        _federation: &Federation,
+    ) -> impl Future<Output = Result<(), Error>> + Send {
+        async { Ok(()) }
     }
 
     /// Whether this is a gateway, and it answers anything at all. It need not hear from the guardians for that.
     fn is_there(&self) -> impl Future<Output = bool> + Send {
         async { false }
+    }
+
+    /// Whether a call that is under way can have left, and does not still wait for a connection.
+    fn is_connected(&self) -> bool {
+        true
     }
 
     /// Passes `proof` on to the guardians, who do not answer.

@@ -8,45 +8,48 @@ use harbormint_protocol::{
     Certificate, Deposit, Federation, Nonce, NoticePage, Proof, Request, Serial, Summary, Tag,
     TransferId, decode, encode,
 };
-use harbormint_transport::{http::proxy::Proxy, read_body, version::VERSION};
+use harbormint_transport::{http::proxy::Proxy, version::VERSION};
 use http::{HeaderMap, HeaderValue, Method, header::CONTENT_TYPE};
-use reqwest::Client;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use super::{
-    Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER, VERSION_HEADER,
-    limits::{CALL_TIMEOUT, CONNECT_TIMEOUT, POOL_TIMEOUT, RESPONSE_BYTES_MAX},
+    Dialer, Endpoint, GUARDIAN_HEADER, Hints, Link, Problem, PublishedProof, RETRY_HEADER,
+    VERSION_HEADER,
+    dialer::TurnedAway,
+    joint::Joint,
+    limits::{CALL_TIMEOUT, TURNED_AWAY_RETRY_AFTER},
 };
-use crate::{Answer, Attempt, Error, Issued, Mint, Readings};
+use crate::{Answer, Attempt, Error, Issued, Mint, Readings, amendments::follow_at_gateway};
 
 /// Calls one gateway, on a Tokio runtime. It verifies nothing: the caller must.
 ///
 /// Clones share their connections.
 #[derive(Clone, Debug)]
-pub struct Gateway<H = Http1>(H);
+pub struct Gateway<H = Link> {
+    http: H,
+    probing: Arc<Joint<bool>>,
+}
 
 /// The way to one gateway.
 pub trait Http: Clone + Send + Sync + 'static {
-    /// Makes one call, and reads at most [`RESPONSE_BYTES_MAX`] of the response.
+    /// Makes one call, and reads at most [`RESPONSE_BYTES_MAX`](super::limits::RESPONSE_BYTES_MAX) of the response.
     fn call(
         &self,
         method: Method,
-        path: &'static str,
+        path: &str,
         headers: HeaderMap,
         body: Bytes,
     ) -> impl Future<Output = Result<Response, Failure>> + Send;
+
+    /// As [`Mint::is_connected`].
+    fn is_connected(&self) -> bool {
+        true
+    }
 }
 
 /// Why no whole response came.
 pub type Failure = Box<dyn std::error::Error + Send + Sync>;
-
-/// HTTP/1.1, with a connection for each call under way.
-#[derive(Clone, Debug)]
-pub struct Http1 {
-    pool: Client,
-    url: Arc<str>,
-}
 
 /// What a gateway sent back, byte for byte.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,27 +61,21 @@ pub struct Response {
 }
 
 impl Gateway {
-    /// Uses HTTP/1.1. `url` is like `https://host:port`.
+    /// `url` is like `https://host:port`.
     pub fn new(url: &str) -> Result<Self, Error> {
         Self::via(url, &Proxy::default())
     }
 
     /// [`Self::new`], through a member's proxy.
     pub fn via(url: &str, proxy: &Proxy) -> Result<Self, Error> {
-        let pool = proxy
-            .client_for(url)
-            .connect_timeout(CONNECT_TIMEOUT)
-            .pool_idle_timeout(POOL_TIMEOUT)
-            .build()
-            .map_err(|error| unreachable(error.into()))?;
-        Ok(Self(Http1 { pool, url: url.trim_end_matches('/').into() }))
+        Link::new(url, Dialer::via(proxy)).map(Self::over).map_err(unreachable)
     }
 }
 
 impl<H: Http> Gateway<H> {
-    /// Uses another way than HTTP/1.1.
+    /// Takes a way that the caller has made.
     pub fn over(http: H) -> Self {
-        Self(http)
+        Self { http, probing: Arc::default() }
     }
 
     /// Makes one call with any bytes as its body.
@@ -117,18 +114,18 @@ impl<H: Http> Gateway<H> {
         self.get("/ready").await?.success().map(drop)
     }
 
-    async fn get(&self, path: &'static str) -> Result<Response, Error> {
+    pub(crate) async fn get(&self, path: &str) -> Result<Response, Error> {
         self.send(Method::GET, path, HeaderMap::new(), Bytes::new()).await
     }
 
     async fn send(
         &self,
         method: Method,
-        path: &'static str,
+        path: &str,
         headers: HeaderMap,
         body: Bytes,
     ) -> Result<Response, Error> {
-        let response = timeout(CALL_TIMEOUT, self.0.call(method, path, headers, body)).await;
+        let response = timeout(CALL_TIMEOUT, self.http.call(method, path, headers, body)).await;
         response.unwrap_or_else(|late| Err(late.into())).map_err(unreachable)
     }
 
@@ -176,7 +173,26 @@ impl<H: Http> Mint for Gateway<H> {
     }
 
     async fn is_there(&self) -> bool {
-        self.get("/ready").await.is_ok()
+        let gateway = self.clone();
+        let probe = async move {
+            match gateway.get("/ready").await {
+                // One that turns a further connection away still works on the calls of the first.
+                Err(Error::Busy { .. }) => gateway.is_connected(),
+                response => response.is_ok(),
+            }
+        };
+        self.probing.join(probe).await
+    }
+
+    fn is_connected(&self) -> bool {
+        self.http.is_connected()
+    }
+
+    async fn follow_amendments(&self, federation: &Federation) -> Result<(), Error> {
+        follow_at_gateway(federation, self).await.map_err(|failure| match failure.downcast() {
+            Ok(error) => *error,
+            Err(failure) => Error::Unknown(failure.to_string()),
+        })
     }
 
     async fn accuse(&self, proof: Proof) -> Result<(), Error> {
@@ -194,7 +210,7 @@ impl Response {
         serde_json::from_slice(self.success()?).map_err(|_| self.garbled())
     }
 
-    fn success(&self) -> Result<&[u8], Error> {
+    pub(crate) fn success(&self) -> Result<&[u8], Error> {
         if self.status == 200 {
             return Ok(&self.body);
         }
@@ -214,23 +230,10 @@ impl Response {
     }
 }
 
-impl Http for Http1 {
-    async fn call(
-        &self,
-        method: Method,
-        path: &'static str,
-        headers: HeaderMap,
-        body: Bytes,
-    ) -> Result<Response, Failure> {
-        let request = self.pool.request(method, format!("{}{path}", self.url));
-        let mut response = request.headers(headers).body(body).send().await?;
-        let body = read_body(&mut response, RESPONSE_BYTES_MAX).await?;
-        let body = body.ok_or("its response is too large")?;
-        Ok(Response { status: response.status().as_u16(), body: body.into() })
-    }
-}
-
 fn unreachable(failure: Failure) -> Error {
+    if failure.is::<TurnedAway>() {
+        return Error::Busy { retry_after: TURNED_AWAY_RETRY_AFTER };
+    }
     // Only the innermost error says what went wrong.
     let causes = std::iter::successors(Some(&*failure as &dyn std::error::Error), |e| e.source());
     let cause = causes.last().map(ToString::to_string).unwrap_or_default();

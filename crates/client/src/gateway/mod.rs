@@ -2,9 +2,14 @@
 
 mod api;
 mod client;
+mod dialer;
+mod joint;
 pub mod limits;
+mod link;
 
 pub use api::{
     Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER, VERSION_HEADER,
 };
-pub use client::{Failure, Gateway, Http, Http1, Response};
+pub use client::{Failure, Gateway, Http, Response};
+pub use dialer::Dialer;
+pub use link::Link;

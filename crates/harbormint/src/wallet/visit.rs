@@ -8,7 +8,7 @@ use harbormint_reserve::HttpReserve;
 use harbormint_transport::http::proxy::Proxy;
 use harbormint_wallet::{
     AnyToken, Backup, Doubt, Error, Failure, Kind, Network, Operation, Progress, Route, Status,
-    Waiting, Wallet,
+    Waiting, Wallet, limits::FIRST_QUESTIONS_TIMEOUT_MS,
 };
 use tokio::signal::ctrl_c;
 
@@ -24,7 +24,7 @@ use super::{
 };
 
 /// How long each question may hold up a command that is about something else.
-pub const RESUME_TIMEOUT: Duration = Duration::from_secs(5);
+pub const RESUME_TIMEOUT: Duration = Duration::from_millis(FIRST_QUESTIONS_TIMEOUT_MS);
 
 /// One command's use of an open wallet.
 pub struct Visit<'a> {
@@ -118,10 +118,7 @@ impl Visit<'_> {
             }
         });
         let finished = &mut self.news.finished;
-        let notices = action.reads_notices().then_some(async {
-            finished.extend(wallet.read_notices(network).await?);
-            wallet.look_for_copy(network).await
-        });
+        let notices = action.reads_notices().then(|| wallet.catch_up(network, finished));
         let (_, notices) =
             tokio::join!(OptionFuture::from(amendments), OptionFuture::from(notices));
         // Notes that a signed restart has voided must not be shown or spent.

@@ -5,7 +5,7 @@
 
 use std::env;
 
-use hyper_util::client::proxy::matcher::Matcher;
+use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use reqwest::{ClientBuilder, NoProxy, Url};
 
 /// A proxy for all calls, or none.
@@ -55,10 +55,12 @@ impl Proxy {
 
     /// Whether a connection to `url` must go through the proxy.
     pub fn covers(&self, url: &str) -> bool {
-        self.0.as_ref().is_some_and(|via| {
-            url.parse()
-                .map_or(true, |url| matcher(&via.url, &via.exceptions).intercept(&url).is_some())
-        })
+        self.is_set() && url.parse().map_or(true, |url| self.intercept(&url).is_some())
+    }
+
+    /// The proxy that a connection to `url` must go through, if any.
+    pub fn intercept(&self, url: &hyper::Uri) -> Option<Intercept> {
+        self.0.as_ref().and_then(|via| matcher(&via.url, &via.exceptions).intercept(url))
     }
 
     fn new(value: &str, exceptions: &str) -> Option<Self> {

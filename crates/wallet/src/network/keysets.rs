@@ -1,7 +1,15 @@
 //! Asking for amendments just when an answer or a token shows that the wallet lacks some.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
+use futures::future::pending;
 use harbormint_client::{Attempt, Mint};
 use harbormint_protocol::{Conflict, Inputs, KeysetId, Note, Request};
 use harbormint_reserve::{Accounts, Reserve};
@@ -10,12 +18,35 @@ use super::Network;
 use crate::{Miss, limits::ROUTE_TIMEOUT_MS, operations::rotation::successor};
 
 impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
+    /// Follows the amendments of the first gateway that answers within `patience`.
+    pub(super) async fn follow_first_gateway(&self, patience: Duration) {
+        // Each is asked once unless it is busy, so that gateways which refuse calls do not use up the patience.
+        let routes = self.mint.first(self.question_routes);
+        let (tries, failures) = (&AtomicUsize::new(0), &AtomicUsize::new(0));
+        let follow = |mint| async move {
+            // No route has a second try before all have had their first.
+            if tries.fetch_add(1, Relaxed) >= self.question_routes {
+                pending().await
+            }
+            let Err(error) = M::follow_amendments(mint, &self.federation).await else {
+                return Ok(());
+            };
+            if error.retry_after().is_some() {
+                tries.fetch_sub(1, Relaxed);
+            } else if failures.fetch_add(1, Relaxed) + 1 == self.question_routes {
+                return Ok(());
+            }
+            Err(error.into())
+        };
+        _ = routes.ask(patience, follow).await;
+    }
+
     /// Follows the amendments if `notes` are of an unknown keyset. That may be so afterwards too.
     pub(crate) async fn learn_keysets(&self, notes: &[Note]) {
         if notes.iter().any(|note| self.federation.keyset(note.keyset).is_none()) {
             let routes = self.mint.first(self.question_routes);
             let followed = routes.ask(self.timeout, |mint| async move {
-                mint.follow_amendments(&self.federation).await.then_some(()).ok_or_else(withheld)
+                Ok(mint.follow_amendments(&self.federation).await?)
             });
             let _ = followed.await;
         }
@@ -24,7 +55,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     /// An answer that does not verify may bear a newcomer's signature, and will at the next try.
     pub(super) async fn believe<T>(&self, mint: &M, verified: Option<T>) -> Result<T, Miss> {
         if verified.is_none() {
-            mint.follow_amendments(&self.federation).await;
+            _ = mint.follow_amendments(&self.federation).await;
         }
         verified.ok_or_else(|| Miss::new("an answer did not verify"))
     }
@@ -38,7 +69,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     ) -> Result<Arc<Request>, Miss> {
         let Inputs::Deposit(attested) = &request.inputs else { return Ok(request.clone()) };
         if attempt == Attempt::Later {
-            mint.follow_amendments(&self.federation).await;
+            _ = mint.follow_amendments(&self.federation).await;
         }
         if self.federation.roster_number() == 0 || attested.verify(&self.federation) {
             return Ok(request.clone());
@@ -54,7 +85,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     pub(super) async fn learn_at(&self, mint: &M, keysets: BTreeSet<KeysetId>) -> Result<(), Miss> {
         let are_known = || keysets.iter().all(|id| self.federation.keyset(*id).is_some());
         if !are_known() {
-            mint.follow_amendments(&self.federation).await;
+            _ = mint.follow_amendments(&self.federation).await;
         }
         are_known().then_some(()).ok_or_else(withheld)
     }
@@ -66,7 +97,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         if self.federation.amendments().announced().any(|it| it.id() == keyset) {
             let patience = self.timeout.min(Duration::from_millis(ROUTE_TIMEOUT_MS));
             let asked = self.mint.ask(patience, |mint| async move {
-                mint.follow_amendments(&self.federation).await.then_some(()).ok_or_else(withheld)
+                Ok(mint.follow_amendments(&self.federation).await?)
             });
             _ = asked.await;
         }
@@ -81,7 +112,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     ) -> Result<(), Miss> {
         let is_known = || successor(&self.federation, keyset).is_some();
         if matches!(conflict, Conflict::KeysetRetired | Conflict::KeysetClosed) && !is_known() {
-            mint.follow_amendments(&self.federation).await;
+            _ = mint.follow_amendments(&self.federation).await;
         }
         (conflict != Conflict::KeysetRetired || is_known()).then_some(()).ok_or_else(withheld)
     }

@@ -5,8 +5,10 @@ mod enrolment;
 pub(crate) mod findings;
 pub(crate) mod join;
 mod keysets;
+pub(crate) mod miss;
 mod notices;
 mod pace;
+mod payment;
 pub(crate) mod retries;
 pub(crate) mod route;
 
@@ -34,12 +36,16 @@ use harbormint_protocol::{
 use harbormint_reserve::{
     self as reserve, Accounts, HttpReserve, Refusal, Reserve, SignedTransfer, Transfer,
 };
-use tokio::{task::spawn_blocking, time::sleep};
+use parking_lot::Mutex;
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
 
 use self::{enrolment::Enrol, findings::Findings};
 use crate::{
     Error, Miss, Party, Routes,
-    limits::{BULK_TIMEOUT_MS, QUESTIONS_AT_ONCE_MAX, RETRY_DELAY_MS},
+    limits::{ANSWER_FRESH_MS, BULK_TIMEOUT_MS, QUESTIONS_AT_ONCE_MAX, RETRY_DELAY_MS},
 };
 
 /// A wallet's ways to the mint and the reserve. It needs a Tokio runtime.
@@ -54,6 +60,8 @@ pub struct Network<M, R> {
     enrol: Option<Enrol<R>>,
     /// What a search has read already.
     findings: Option<Arc<Findings>>,
+    /// When the mint has answered a command's first questions, unless a ping has relied on that since.
+    answered_at: Arc<Mutex<Option<Instant>>>,
     /// How long each question is asked for before the wallet gives up for now.
     pub timeout: Duration,
 }
@@ -73,10 +81,21 @@ impl<M> Network<M, HttpReserve> {
 impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     /// `routes` to the mint are tried in the order given.
     pub fn new(federation: Arc<Federation>, routes: Vec<M>, reserve: R, timeout: Duration) -> Self {
-        let mint = Routes::new(Party::Mint, routes).with_probe(|route| Box::pin(route.is_there()));
+        let mint = Routes::new(Party::Mint, routes)
+            .with_probe(|route| Box::pin(route.is_there()))
+            .with_connections(M::is_connected);
         let reserve = Routes::new(Party::Reserve, vec![reserve]);
         let question_routes = mint.all().len();
-        Self { federation, question_routes, mint, reserve, enrol: None, findings: None, timeout }
+        Self {
+            federation,
+            question_routes,
+            mint,
+            reserve,
+            enrol: None,
+            findings: None,
+            answered_at: Arc::default(),
+            timeout,
+        }
     }
 
     /// Keeps all but the first `count` routes to the mint for payments that get no answer otherwise.
@@ -102,6 +121,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
             mint: self.mint.first(self.question_routes),
             reserve: self.reserve.first(1),
             findings: self.findings.clone(),
+            answered_at: self.answered_at.clone(),
             ..*self
         }
     }
@@ -197,19 +217,31 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     }
 
     pub(crate) async fn submit(&self, request: &Request) -> Result<Answer, Error> {
-        let (summary, request) = (&request.summary(), &Arc::new(request.clone()));
+        let summary = &request.summary();
+        let verify = |answer| {
+            let (federation, summary) = (self.federation.clone(), summary.clone());
+            let is_genuine = move |it: &Answer| it.verify(&federation, &summary, &mut rand::rng());
+            aside(|| Some(answer).filter(is_genuine))
+        };
+        self.submit_checked(request, verify).await
+    }
+
+    /// Sends `request` until there is an answer that `check` gives back. A wallet's own check verifies it.
+    pub async fn submit_checked<F: Future<Output = Option<Answer>>>(
+        &self,
+        request: &Request,
+        check: impl Fn(Answer) -> F,
+    ) -> Result<Answer, Error> {
+        let (check, request) = (&check, &Arc::new(request.clone()));
         let answer = self.mint.ask_counting(self.timeout, |mint, attempt| async move {
             let attested = self.for_this_roster(mint, request, attempt).await?;
             let answer = mint.submit_as(attested, attempt).await;
             // A signed restart may have lost the keyset.
             if answer.as_ref().is_err_and(|it| it.code() == Rejection::UnknownKeyset.code()) {
-                mint.follow_amendments(&self.federation).await;
+                _ = mint.follow_amendments(&self.federation).await;
             }
             let answer = answer.map_err(|error| Miss::of_request(request, error))?;
-            let (federation, summary) = (self.federation.clone(), summary.clone());
-            let is_genuine = move |it: &Answer| it.verify(&federation, &summary, &mut rand::rng());
-            let answer =
-                self.believe(mint, aside(|| Some(answer).filter(is_genuine)).await).await?;
+            let answer = self.believe(mint, check(answer).await).await?;
             if let Answer::Refused(refusal) = &answer {
                 self.learn_successor(mint, request.terms.keyset, refusal.fact.conflict).await?;
             }
@@ -304,7 +336,16 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
 
     /// Sees that the mint answers. Notes that are set aside for one that does not cannot pay offline.
     pub(crate) async fn ping(&self) -> Result<(), Error> {
+        let answered_at = self.answered_at.lock().take();
+        if answered_at.is_some_and(|it| it.elapsed() < Duration::from_millis(ANSWER_FRESH_MS)) {
+            return Ok(());
+        }
         self.check(&[Serial(rand::random())]).await.map(drop)
+    }
+
+    /// The mint has just answered a question, which does for a [`Self::ping`] that follows at once.
+    pub(crate) fn note_answer(&self) {
+        *self.answered_at.lock() = Some(Instant::now());
     }
 
     /// [`Self::check`] for the inputs of a refused request, of which one at least is spent.

@@ -2,23 +2,15 @@
 
 use std::{
     io,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-        mpsc,
-    },
+    sync::{Arc, OnceLock, mpsc},
     thread::{self, JoinHandle},
     time::Duration,
 };
 
-use futures::{
-    StreamExt,
-    future::{pending, ready},
-    stream::FuturesUnordered,
-};
+use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use harbormint_client::{
     Answer, Attempt, Config, Error, Issued, Mint, Quorum, Readings,
-    amendments::{follow_gateway, follow_guardians, follow_resizing},
+    amendments::{follow_guardians, follow_resizing},
     gateway::Gateway,
 };
 use harbormint_protocol::{
@@ -31,7 +23,7 @@ use harbormint_transport::{address::check_gateway_via, http::proxy::Proxy};
 use tokio::{sync::oneshot, time::timeout};
 
 use crate::{
-    Miss, Network,
+    Network,
     limits::{AMENDMENTS_TIMEOUT_MS, FAREWELL_MS, ROUTE_TIMEOUT_MS},
 };
 
@@ -52,7 +44,7 @@ impl Network<Route, HttpReserve> {
         let gateway = |url: &String| {
             check_gateway_via(url, proxy).map_err(|bad| bad.to_string())?;
             let gateway = Gateway::via(url, proxy).map_err(|error| error.to_string())?;
-            Ok(Way::Gateway(gateway, url.clone(), proxy.clone().into()))
+            Ok(Way::Gateway(gateway))
         };
         let mut ways: Vec<_> =
             gateways.iter().map(|url| gateway(url).unwrap_or_else(Way::Barred)).collect();
@@ -91,19 +83,7 @@ impl Network<Route, HttpReserve> {
             follow_guardians(federation, &Proxy::default(), patience).await;
             return;
         }
-        // Each is asked once, so that gateways which refuse calls do not use up the patience.
-        let routes = self.for_questions().mint;
-        let (tries, failures) = (&AtomicUsize::new(0), &AtomicUsize::new(0));
-        let follow = |route| async move {
-            // No route has a second try before all have had their first.
-            if tries.fetch_add(1, Relaxed) >= self.question_routes {
-                pending().await
-            }
-            let is_over = Route::follow_gateway(route, federation, patience).await
-                || failures.fetch_add(1, Relaxed) + 1 == self.question_routes;
-            is_over.then_some(()).ok_or_else(|| Miss::new("it gave no amendments"))
-        };
-        let _ = routes.ask(patience, follow).await;
+        self.follow_first_gateway(patience).await;
     }
 
     /// [`Self::follow_amendments`] at all gateways at once, since nobody signs that there is no further link.
@@ -146,13 +126,13 @@ impl Network<Route, HttpReserve> {
 impl Route {
     /// Whether this is a gateway, and it has answered about amendments in time.
     async fn follow_gateway(&self, federation: &Federation, patience: Duration) -> bool {
-        let Way::Gateway(_, url, proxy) = &self.0 else { return false };
-        matches!(timeout(patience, follow_gateway(federation, url, proxy)).await, Ok(Ok(())))
+        let Way::Gateway(gateway) = &self.0 else { return false };
+        matches!(timeout(patience, gateway.follow_amendments(federation)).await, Ok(Ok(())))
     }
 }
 
 enum Way {
-    Gateway(Gateway, String, Box<Proxy>),
+    Gateway(Gateway),
     /// Dialled when first used, so that guardians do not see members whom a gateway serves.
     Direct(Config, OnceLock<io::Result<Sessions>>),
     /// It would expose the member, so every call fails with this.
@@ -200,7 +180,7 @@ impl Drop for Sessions {
 macro_rules! by_way {
     ($route:expr, $($call:tt)*) => {
         match &$route.0 {
-            Way::Gateway(gateway, ..) => gateway.$($call)*.await,
+            Way::Gateway(gateway) => gateway.$($call)*.await,
             Way::Barred(why) => Err(Error::Unknown(why.clone())),
             Way::Direct(config, cell) => match cell.get_or_init(|| Sessions::start(config.clone())) {
                 Ok(sessions) => sessions.quorum.$($call)*.await,
@@ -211,20 +191,24 @@ macro_rules! by_way {
 }
 
 impl Mint for Route {
-    async fn follow_amendments(&self, federation: &Federation) -> bool {
+    async fn follow_amendments(&self, federation: &Federation) -> Result<(), Error> {
         match &self.0 {
-            Way::Gateway(_, url, proxy) => follow_gateway(federation, url, proxy).await.is_ok(),
+            Way::Gateway(gateway) => gateway.follow_amendments(federation).await,
             Way::Direct(..) => {
                 let patience = Duration::from_millis(AMENDMENTS_TIMEOUT_MS);
                 follow_guardians(federation, &Proxy::default(), patience).await;
-                true
+                Ok(())
             }
-            Way::Barred(_) => false,
+            Way::Barred(why) => Err(Error::Unknown(why.clone())),
         }
     }
 
     async fn is_there(&self) -> bool {
-        matches!(&self.0, Way::Gateway(gateway, ..) if gateway.is_there().await)
+        matches!(&self.0, Way::Gateway(gateway) if gateway.is_there().await)
+    }
+
+    fn is_connected(&self) -> bool {
+        !matches!(&self.0, Way::Gateway(gateway) if !gateway.is_connected())
     }
 
     async fn submit(&self, request: Arc<Request>) -> Result<Answer, Error> {

@@ -1,15 +1,39 @@
 //! Noticing that the wallet's files are a copy, or a backup that was put back.
 
+use futures::future::OptionFuture;
 use harbormint_client::Mint;
 use harbormint_protocol::{Amount, Tag};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    Error, Kind, Network, Wallet, limits::TAGS_AHEAD, operations::counters::Counters,
+    Error, Kind, Network, Operation, Wallet, limits::TAGS_AHEAD, operations::counters::Counters,
     ownership::Event, store::State,
 };
 
 impl Wallet {
+    /// [`Self::read_notices`] and [`Self::look_for_copy`], in the time of one question.
+    ///
+    /// The operations that it has added or changed go to `changed`, also if it then fails.
+    pub async fn catch_up(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        changed: &mut Vec<Operation>,
+    ) -> Result<(), Error> {
+        let (tag, questions) = (self.telltale_tag()?, network.for_questions());
+        let is_used = OptionFuture::from(tag.map(|tag| questions.has_record(tag)));
+        let (read, is_used) = tokio::join!(self.read_notices(network), is_used);
+        changed.extend(read?);
+        // The notices may have taken all the notes, or had them reissued under that very tag.
+        if self.telltale_tag()? != tag {
+            return self.look_for_copy(network).await;
+        }
+        if is_used.transpose()? == Some(true) {
+            self.become_copy()?;
+        }
+        network.note_answer();
+        Ok(())
+    }
+
     /// Finds out whether an exact copy, such as a disk image, has gone on without these files.
     ///
     /// That one has then used the tag that this wallet would use next. The question names no note.
@@ -17,15 +41,18 @@ impl Wallet {
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<(), Error> {
+        match self.telltale_tag()? {
+            Some(tag) if network.for_questions().has_record(tag).await? => self.become_copy(),
+            _ => Ok(()),
+        }
+    }
+
+    /// That tag, unless its record would show nothing, or nothing is at stake.
+    fn telltale_tag(&self) -> Result<Option<Tag>, Error> {
         let next = self.store.count(|counters| Counters::take_own(&mut { *counters }))?;
         let is_ours = self.in_flight_under(next)? > 0;
-        if is_ours || self.is_copy()? || self.store.tally(State::Held)?.count() == 0 {
-            return Ok(());
-        }
-        match network.for_questions().has_record(Tag::of(&self.keys.tag(next))).await? {
-            true => self.become_copy(),
-            false => Ok(()),
-        }
+        let is_moot = is_ours || self.is_copy()? || self.store.tally(State::Held)?.count() == 0;
+        Ok((!is_moot).then(|| Tag::of(&self.keys.tag(next))))
     }
 
     /// Whether these files are an image that another device has gone on from: it has used one of the tags

@@ -523,9 +523,9 @@ impl Mint for Route {
         self.call(async { Ok(Readings(world.attest(said, signers))) }).await
     }
 
-    async fn follow_amendments(&self, federation: &Federation) -> bool {
+    async fn follow_amendments(&self, federation: &Federation) -> Result<(), Error> {
         federation.follow(&self.0.dealt.federation.amendments().0);
-        true
+        Ok(())
     }
 
     async fn accuse(&self, _: Proof) -> Result<(), Error> {

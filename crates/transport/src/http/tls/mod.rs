@@ -7,7 +7,7 @@ use reqwest::{Client, ClientBuilder, redirect};
 pub use server::Tls;
 
 /// Some firewalls refuse a call that has none. A version would help to tell members apart.
-const USER_AGENT: &str = "harbormint";
+pub const USER_AGENT: &str = "harbormint";
 
 /// Begins an HTTP client for `urls`.
 ///
