@@ -52,19 +52,28 @@ export const TOKEN_EXTRA_NOTES_MAX = 20;
 
 // This wallet's own.
 export const ANSWER_BYTES_MAX = 8 * 2 ** 20;
+/** How long a gateway may give no sign of life before the next is tried as well. */
 export const NEXT_GATEWAY_AFTER_MS = 2000;
+/** The same for one that does. A gateway that swallows requests costs this much. */
+export const LIVE_GATEWAY_MS = 12_000;
 /** A gateway that has been silent for so long is probed. A mint that is well answers sooner. */
-export const PROBE_AFTER_MS = 700;
-/** The next gateway is probed this much later, and gets the call too if it answers first. */
-export const PROBE_HEAD_START_MS = 100;
+export const PROBE_AFTER_MS = 550;
+/** The next gateway is probed at least this much later, and gets the call too if it answers first. */
+export const PROBE_HEAD_START_MS = 150;
+/** If that answer takes longer than this, the silent gateway is given so many times the excess on top. */
+export const PROBE_QUICK_MS = 400;
+export const PROBE_SLOWNESS_FACTOR = 3;
+/** A pause is one to two times as long as these. It doubles with each failure. */
 export const RETRY_MS_MIN = 250;
+export const BACKOFF_MS_MAX = 4000;
+/** How far a gateway's hint is believed. */
 export const RETRY_MS_MAX = 5000;
 export const TIMEOUT_MS = 30_000;
 /** A call that is made again later gets this much less patience. */
 export const SHORT_TIMEOUT_PARTS = 6;
 /** How long a payment waits for the restore notices, before it is made as if offline. */
 export const NOTICES_WAIT_MS = 5000;
-/** How often `resume` reads them. */
+/** How often `resume` reads them, unless its page is hidden. */
 export const NOTICES_INTERVAL_MS = 15_000;
 /** How often `resume` asks every gateway for amendments, and how long it waits for one that is down. */
 export const SURVEY_INTERVAL_MS = 3_600_000;

@@ -1,9 +1,9 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
-import { TIMEOUT_MS, RETRY_MS_MIN } from "../core/limits.ts";
+import { NOTICES_INTERVAL_MS, TIMEOUT_MS, RETRY_MS_MIN } from "../core/limits.ts";
 import { ask, utf8 } from "../core/net/http.ts";
-import { Simulation } from "./simulation.ts";
+import { Simulation, SOUND } from "./simulation.ts";
 
 const LIARS: Record<string, () => Promise<Response>> = {
   busy: async () => new Response('{"retry_after_ms": 999999}', { status: 503 }),
@@ -77,6 +77,82 @@ test("neither a slow mint nor a slow link has a call sent twice", async (t) => {
   const world = new Simulation(t);
   for (const roundTripMs of [10, 600, 1500])
     assert.equal((await farCall(world, roundTripMs, 1800 - roundTripMs, Infinity)).tries, 1);
+});
+
+/** The calls that one request makes, to gateways that treat each as `answer` says. */
+async function callsTo(world: Simulation, answer: (url: string) => Promise<Response>) {
+  const [began, calls] = [Date.now(), [] as { url: string; atMs: number }[]];
+  const fetch = (url: unknown) => {
+    calls.push({ url: String(url), atMs: Date.now() - began });
+    return answer(String(url));
+  };
+  const connection = { fetch, patienceMs: TIMEOUT_MS, isOffline: () => false };
+  const asked = ask(connection, ["0", "1", "2", "3"], { path: "/submit", verify: () => true });
+  const isAnswered = await world.run(asked.catch(() => false));
+  const submits = calls.filter(({ url }) => url.endsWith("/submit"));
+  return { isAnswered, calls, submits, tookMs: Date.now() - began };
+}
+
+const after = (ms: number) =>
+  new Promise<Response>((resolve) => setTimeout(() => resolve(new Response()), ms));
+
+test("a wallet does not multiply its calls to gateways that are behind", async (t) => {
+  const world = new Simulation(t);
+  const { isAnswered, calls } = await callsTo(world, (url) =>
+    after(url.endsWith("/ready") ? 1000 : 10_000),
+  );
+  assert(isAnswered && calls.length <= 3, JSON.stringify(calls));
+});
+
+test("gateways that are unevenly behind get a request once", async (t) => {
+  const world = new Simulation(t);
+  for (let delayMs = 1000; delayMs < 8000; delayMs += 500) {
+    const { submits } = await callsTo(world, (url) =>
+      after(delayMs * [1, 0.8, 0.9, 0.7][Number(url[0])]! + (url.endsWith("/ready") ? 0 : 1000)),
+    );
+    assert.equal(submits.length, 1, `${delayMs} ms`);
+  }
+});
+
+test("a live gateway that swallows a request is passed over", async (t) => {
+  const { isAnswered, submits, tookMs } = await callsTo(new Simulation(t), (url) =>
+    url === "0/submit" ? LIARS["silent"]!() : after(100),
+  );
+  assert(isAnswered && submits.length === 2 && tookMs < 13_000);
+});
+
+test("repeats thin out after every kind of refusal, and are never far apart", async (t) => {
+  const world = new Simulation(t);
+  const busy = async () => new Response('{"retry_after_ms": 100}', { status: 503 });
+  const closed = () => Promise.reject(new TypeError("the connection was reset"));
+  for (const [refuse, callsMax] of [
+    [busy, 12],
+    [closed, 4 * 12],
+  ] as const) {
+    const { calls } = await callsTo(world, refuse);
+    assert(calls.length <= callsMax, `${calls.length} calls`);
+    const times = [...calls.map(({ atMs }) => atMs), TIMEOUT_MS];
+    assert(
+      times.slice(1).every((it, i) => it - times[i]! <= 8200),
+      String(times),
+    );
+  }
+});
+
+test("a hidden page asks for no notices until it is shown again", async (t) => {
+  const world = new Simulation(t);
+  const [ada, page] = [await world.member(100n), { hidden: true }];
+  await world.run(ada.wallet.resume());
+  Object.assign(globalThis, { document: page });
+  t.after(() => Reflect.deleteProperty(globalThis, "document"));
+  const asked: string[] = [];
+  ada.network = (it) => (asked.push(it.url), SOUND(it));
+  await world.pass(NOTICES_INTERVAL_MS);
+  await world.run(ada.wallet.resume());
+  assert.equal(asked.length, 0);
+  page.hidden = false;
+  await world.run(ada.wallet.resume());
+  assert(asked.some((url) => url.endsWith("/notices")));
 });
 
 test("a redemption is told of a backlog of payouts once no gateway is left to ask", async () => {

@@ -2,10 +2,10 @@
 
 import { concatBytes } from "@noble/hashes/utils.js";
 import { believe, Code, Delay, Problem, type DelayCode } from "../errors.ts";
-import { ANSWER_BYTES_MAX, NEXT_GATEWAY_AFTER_MS, RETRY_MS_MAX, RETRY_MS_MIN } from "../limits.ts";
-import { PROBE_AFTER_MS, PROBE_HEAD_START_MS } from "../limits.ts";
+import { ANSWER_BYTES_MAX, RETRY_MS_MAX } from "../limits.ts";
 import type { Pace } from "./pace.ts";
 import { whyBlocked } from "./routes.ts";
+import { Turns, type Attempt } from "./turns.ts";
 
 export interface Connection {
   fetch: typeof fetch;
@@ -44,9 +44,8 @@ export type Fetch = (page: Page) => Promise<Uint8Array>;
 type Page = Pick<Call<unknown>, "party" | "path" | "body" | "mayBeAbsent">;
 
 /**
- * Makes a call that is safe to repeat. Each URL is tried again and again, and the next joins in when
- * the one before fails or has been silent for a while. The one that answers moves to the front of
- * `urls`. Error 721 says that the outcome is unknown, and a `Delay` that the call must wait.
+ * Makes a call that is safe to repeat. The URLs take `Turns`, and the one that answers moves to the front
+ * of `urls`. Error 721 says that the outcome is unknown, and a `Delay` that the call must wait.
  *
  * A lie can be slow to see through, and holds the processor meanwhile. That time is not taken from the
  * others' patience, and the liar pauses for so long that all lies together leave them half of it.
@@ -70,124 +69,76 @@ async function askOnce<T>(
     [timer, owedMs] = [setTimeout(expire, owedMs), 0];
   };
   let timer = setTimeout(expire, connection.patienceMs);
-  let tries = 0;
-  let quietUntil = 0;
-  const answered = new Set<string>();
-  /** Those that have not answered, and whose turn it still is. */
-  const silent = new Set<string>();
-  const delayed = new Map<string, DelayCode>();
-  // However many gateways stall or claim to be busy, the last gets its turn in good time.
-  const turnMs = Math.min(
-    NEXT_GATEWAY_AFTER_MS,
-    connection.patienceMs / (3 * urls.length),
-    // One that stalls, and then claims to be busy, takes two turns.
-    (connection.allAskedWithinMs ?? Infinity) / (2 * (urls.length - 1)),
-  );
-
-  const pursue = async (url: string, onFailure: () => void) => {
-    let first: Uint8Array | undefined;
-    for (let pauseMs = RETRY_MS_MIN; !signal.aborted && !connection.isOffline();) {
-      let [heldMs, isDoubted] = [0, false];
-      try {
-        const isRetry = tries++ > 0;
-        first ??= call.before && (await fetchOnce(connection, url, call.before, isRetry, signal));
-        const bytes = await fetchOnce(connection, url, call, isRetry, signal);
-        answered.add(url);
-        silent.delete(url);
-        const start = performance.now();
-        const answer = await (async () => call.verify(bytes, first))().catch((error) => {
-          owedMs += heldMs = performance.now() - start;
-          isDoubted = true;
-          throw error;
-        });
-        urls.unshift(...urls.splice(urls.indexOf(url), 1));
-        return answer;
-      } catch (error) {
-        // All gateways lead to the same mint, so one's overload holds for the others.
-        if (error instanceof Rejected && error.retryAfterMs !== undefined) {
-          quietUntil = performance.now() + jitter(error.retryAfterMs);
-          onBusy?.();
-        }
-        // A rate limit may never let two calls in a row through, so the first one's answer outlasts that.
-        else first = undefined;
-        const delay = call.delays?.find((code) => error instanceof Rejected && error.code === code);
-        if (delay) delayed.set(url, delay);
-        // One gateway's word for that may be a lie, so it takes all to end the wait.
-        if (urls.every((url) => delayed.has(url))) end.abort();
-        onFailure();
-        const code = error instanceof Rejected ? error.code : undefined;
-        // A failure here is one more of this URL, which is tried again in any case.
-        if (code !== undefined || isDoubted)
-          await call
-            .mend?.((it) => fetchOnce(connection, url, it, false, signal), code)
-            .catch(() => {});
-      }
-      const fairMs = 2 * urls.length * heldMs;
-      await sleep(Math.max(jitter(pauseMs), fairMs, quietUntil - performance.now()), signal);
-      pauseMs = Math.min(2 * pauseMs, RETRY_MS_MAX);
-    }
-    onFailure();
-    throw signal.reason;
-  };
-
-  // No fixed wait could tell a gateway that is gone from a slow link, or from a slow mint.
-  const hasVanished = async (slow: string, next: string): Promise<boolean> => {
-    await sleep(PROBE_AFTER_MS, signal);
-    let isThere = false;
-    const probe = async (url: string, delayMs: number) => {
-      await sleep(delayMs, signal);
-      if (isThere || signal.aborted || !silent.has(slow)) throw new Error("no probe is needed");
-      await fetchOnce(connection, url, { path: "/ready" }, false, signal).catch((error) => {
-        if (!(error instanceof Rejected)) throw error;
-      });
-      isThere = true;
-      return url;
-    };
-    const first = await Promise.any([probe(slow, 0), probe(next, PROBE_HEAD_START_MS)]).catch(
-      () => {},
+  const probe = (url: string) =>
+    fetchOnce(connection, url, { path: "/ready" }, false, signal).then(
+      () => true,
+      (error) => error instanceof Rejected,
     );
-    return first === slow ? hasVanished(slow, next) : first === next;
+  const withinMs = Math.min(connection.allAskedWithinMs ?? Infinity, 0.8 * connection.patienceMs);
+  const turns = new Turns(urls, withinMs, probe, signal);
+  const delayed = new Map<string, DelayCode>();
+  /** A rate limit may never let two calls in a row through, so the first one's answer outlasts that. */
+  const firsts = new Map<string, Uint8Array | undefined>();
+  let tries = 0;
+  let found: { answer: T } | undefined;
+
+  const attempt: Attempt = async (url, onAnswer, onMiss) => {
+    if (connection.isOffline()) return (end.abort(), 0);
+    let [heldMs, isDoubted] = [0, false];
+    try {
+      const isRetry = tries++ > 0;
+      const first =
+        firsts.get(url) ??
+        (call.before && (await fetchOnce(connection, url, call.before, isRetry, signal)));
+      firsts.set(url, first);
+      const bytes = await fetchOnce(connection, url, call, isRetry, signal);
+      onAnswer();
+      const start = performance.now();
+      const answer = await (async () => call.verify(bytes, first))().catch((error) => {
+        owedMs += heldMs = performance.now() - start;
+        isDoubted = true;
+        throw error;
+      });
+      urls.unshift(...urls.splice(urls.indexOf(url), 1));
+      found ??= { answer };
+      end.abort();
+    } catch (error) {
+      const { code, retryAfterMs } = error instanceof Rejected ? error : new Rejected();
+      if (retryAfterMs === undefined) firsts.delete(url);
+      else onBusy?.();
+      const delay = call.delays?.find((it) => it === code);
+      if (delay) delayed.set(url, delay);
+      // One gateway's word for that may be a lie, so it takes all to end the wait.
+      if (urls.every((url) => delayed.has(url))) end.abort();
+      onMiss(retryAfterMs);
+      // A failure here is one more of this URL, which is tried again in any case.
+      if (code !== undefined || isDoubted)
+        await call
+          .mend?.((it) => fetchOnce(connection, url, it, false, signal), code)
+          .catch(() => {});
+    }
+    return 2 * urls.length * heldMs;
   };
 
-  let turn = Promise.resolve();
-  const pursuits = urls.map((url, i) => {
-    const next = urls[i + 1];
-    const mine = turn;
-    let pass = () => {};
-    const theirs = (turn = new Promise((resolve) => (pass = resolve)));
-    return mine.then(async () => {
-      await sleep(Math.min(quietUntil - performance.now(), turnMs), signal);
-      silent.add(url);
-      void theirs.then(() => silent.delete(url));
-      if (next) void hasVanished(url, next).then((isGone) => isGone && silent.has(url) && pass());
-      // A gateway is not silent just because we are slow to verify its answer.
-      void sleep(turnMs, signal).then(() => answered.has(url) || pass());
-      return pursue(url, pass);
-    });
-  });
-  try {
-    return await Promise.any(pursuits);
-  } catch {
-    const [delay] = delayed.values();
-    if (delay) throw new Delay(delay);
-    const blocked = whyBlocked(call.party ?? "mint", urls);
-    if (blocked) throw new Problem(Code.noAnswer, `${blocked} No money has moved.`);
-    const cause = connection.isOffline()
-      ? "You are offline"
-      : `The ${call.party ?? "mint"} is not answering`;
-    throw new Problem(Code.noAnswer, `${cause}. No money has moved. Try again later.`);
-  } finally {
-    clearTimeout(timer);
-    end.abort();
-  }
+  await turns.take(attempt);
+  clearTimeout(timer);
+  if (found) return found.answer;
+  const [delay] = delayed.values();
+  if (delay) throw new Delay(delay);
+  const blocked = whyBlocked(call.party ?? "mint", urls);
+  if (blocked) throw new Problem(Code.noAnswer, `${blocked} No money has moved.`);
+  const cause = connection.isOffline()
+    ? "You are offline"
+    : `The ${call.party ?? "mint"} is not answering`;
+  throw new Problem(Code.noAnswer, `${cause}. No money has moved. Try again later.`);
 }
 
 export const utf8 = (bytes: Uint8Array) => new TextDecoder().decode(bytes);
 
 class Rejected {
   constructor(
-    readonly code: number,
-    readonly retryAfterMs: number | undefined,
+    readonly code?: number,
+    readonly retryAfterMs?: number,
   ) {}
 }
 
@@ -232,15 +183,4 @@ async function readBounded(response: Response): Promise<Uint8Array> {
     believe((size += chunk.length) <= ANSWER_BYTES_MAX, "it is too long");
   }
   return concatBytes(...chunks);
-}
-
-const jitter = (ms: number) => ms * (1 + Math.random());
-
-async function sleep(ms: number, signal: AbortSignal): Promise<void> {
-  if (ms <= 0 || signal.aborted) return;
-  await new Promise<void>((resolve) => {
-    const wake = () => (clearTimeout(timer), signal.removeEventListener("abort", wake), resolve());
-    const timer = setTimeout(wake, ms);
-    signal.addEventListener("abort", wake);
-  });
 }

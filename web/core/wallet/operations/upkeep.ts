@@ -17,6 +17,7 @@ export class Upkeep {
   isMintSilent = false;
   #caughtUpMs = -Infinity;
   #surveyedMs = -Infinity;
+  #surveyTriedMs = -Infinity;
 
   constructor(
     private readonly context: Context,
@@ -40,6 +41,7 @@ export class Upkeep {
   /** The same of every gateway. No payment waits for it. */
   survey(): Promise<void> {
     const work = async () => {
+      this.#surveyTriedMs = Date.now();
       await survey(this.context);
       this.#surveyedMs = Date.now();
     };
@@ -49,15 +51,19 @@ export class Upkeep {
   async resume(): Promise<void> {
     const reviving = this.runner.once("refused", () => this.#revive());
     const jobs = [this.runner.finishAll(), this.#restock(), this.#deliver(), reviving];
-    if (hasPassed(SURVEY_INTERVAL_MS, this.#surveyedMs)) jobs.push(this.survey());
+    // A survey calls every gateway, so one that fails is not repeated at once.
+    const isRested = hasPassed(NOTICES_INTERVAL_MS, this.#surveyTriedMs);
+    if (isRested && hasPassed(SURVEY_INTERVAL_MS, this.#surveyedMs)) jobs.push(this.survey());
     await allOf(jobs);
     if (!this.isMintSilent) await this.#restock();
   }
 
   async #restock(): Promise<void> {
     const { context, runner } = this;
-    const isDue = hasPassed(NOTICES_INTERVAL_MS, this.#caughtUpMs);
-    if (isDue || this.isMintSilent || (await runner.read()).ownership.state !== "sole")
+    // A hidden page shows no balance, and each payment reads the notices for itself.
+    const isShown = !globalThis.document?.hidden;
+    const isDue = hasPassed(NOTICES_INTERVAL_MS, this.#caughtUpMs) || this.isMintSilent;
+    if ((isDue && isShown) || (await runner.read()).ownership.state !== "sole")
       await runner.once("notices", () => this.#listen());
     if (this.isMintSilent) return;
     const needsMintAlone = (operation: Operation) => awaited(operation) === "mint";
