@@ -44,7 +44,7 @@ pub struct Dialer {
 /// The gateway has closed a new connection before its handshake, which is how it says "try later" for free.
 #[derive(Debug, thiserror::Error)]
 #[error("it closes new connections")]
-pub(super) struct TurnedAway;
+pub struct TurnedAway;
 
 pub(super) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 

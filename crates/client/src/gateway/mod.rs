@@ -11,5 +11,5 @@ pub use api::{
     Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER, VERSION_HEADER,
 };
 pub use client::{Failure, Gateway, Http, Response};
-pub use dialer::Dialer;
+pub use dialer::{Dialer, TurnedAway};
 pub use link::Link;

@@ -14,7 +14,9 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     ///
     /// Those are the questions of [`Wallet::catch_up`](crate::Wallet::catch_up), with the amendments
     /// beside them. [`Self::submit_checked`] is then the only other call.
-    pub async fn ask_before_paying(&self, next_tag: Tag) -> Result<(), Error> {
+    ///
+    /// Returns the number of restore notices, and whether `next_tag` is taken.
+    pub async fn ask_before_paying(&self, next_tag: Tag) -> Result<(u64, bool), Error> {
         let timeout = self.timeout.min(Duration::from_millis(FIRST_QUESTIONS_TIMEOUT_MS));
         let network = Self { timeout, ..self.for_questions() };
         let ((), notices, record) = tokio::join!(
@@ -22,6 +24,6 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
             network.notices(0, false, |_, _| false),
             network.has_record(next_tag),
         );
-        notices.and(record).map(drop)
+        Ok((notices?.1, record?))
     }
 }
