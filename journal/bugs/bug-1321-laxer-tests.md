@@ -15,6 +15,6 @@
 | the package | No test reads `gateway.toml` or `web-wallet.toml`. The units never ran under systemd, nor the release workflow at all. | [a review](../review-of-the-last-changes.md#the-changed-tests) |
 | the probe and the campaigns | On a busy machine `old_disks`, `mixtures`, `stuffing_leader`, `pruning_past_cheats`, `rollbacks` and the rule on `/ready` fail. An assertion of `lost_history` is too narrow. | [the runs](../runs/promise-checks.md) |
 
-The benchmark has two faults of its own. With floods at several guardians and a limit of 20,000 open files, its strangers take them all, and it ends with no report. And its operators run `amend propose` once and ignore its status, so one refusal leaves a seat empty.
+The benchmark has a fault of its own, beside [one that is mended](bug-1400-strangers-take-all-files.md). Its operators run `amend propose` once and ignore its status, so one refusal leaves a seat empty.
 
 **No test** is expected to fail for these. The cure for each is a stricter test.

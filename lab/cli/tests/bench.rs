@@ -257,6 +257,33 @@ fn each_flood_bites_and_the_record_still_adds_up() {
     assert!(report["history"].as_str().unwrap().contains("kept    the guardians' totals"));
 }
 
+/// A paused guardian reads nothing, so its proxy keeps the connections of each flood that has ended.
+#[test]
+fn strangers_leave_the_benchmark_its_open_files() {
+    let folder = TempDir::new().unwrap();
+    let flood =
+        |at_s| format!("{{ at_s = {at_s}, for_s = 1, guardians = [0], kind = 'flood_reads' }},");
+    let workload = format!(
+        "name = 'crowded'
+        guardians = 4
+        phase = [{{ seconds = 8, rate = 10 }}]
+        mix = {{ reissue = 1 }}
+        shape = [{{ inputs = 2, outputs = 3 }}]
+        network = {{ gateway_round_trip_ms = 20 }}
+        fault = [{} {{ guardians = [0], kind = 'pause' }}]",
+        [0, 1, 2, 3, 4, 5, 6].map(flood).concat()
+    );
+    fs::write(folder.path().join("crowded.toml"), workload).unwrap();
+    let bench = harbormint(&folder, "bench crowded.toml --work-dir work --report report.json");
+    let mut limited = Command::new("sh");
+    limited.args(["-c", "ulimit -n 4096 && exec \"$@\"", "-"]).arg(bench.get_program());
+    let (_, text) = run(limited.args(bench.get_args()).current_dir(&folder));
+    assert!(!text.contains("Too many open files"), "{text}");
+    // It fails only because a guardian that shakes no hands cannot be sent anything.
+    let failures = report(&folder)["failures"].as_array().unwrap().clone();
+    assert!(failures.iter().all(|it| it.as_str().unwrap().ends_with("sent nothing")), "{text}");
+}
+
 /// Every kind of link and of caller, and a restart, on real packets.
 #[test]
 fn real_packets_are_lost_and_counted() {

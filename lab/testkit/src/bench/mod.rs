@@ -20,6 +20,7 @@
 
 mod clock;
 mod cores;
+mod descriptors;
 mod first_release;
 mod folder;
 mod limits;

@@ -21,7 +21,10 @@ use tokio::{
 };
 
 use super::{End, Links};
-use crate::bench::limits::{LINK_BYTES_MAX, LINK_READ_BYTES, LINK_READS_MAX, POLL_INTERVAL};
+use crate::bench::{
+    descriptors,
+    limits::{DESCRIPTORS_SPARED, LINK_BYTES_MAX, LINK_READ_BYTES, LINK_READS_MAX, POLL_INTERVAL},
+};
 
 impl Links {
     /// Carries the connections that `dialer` makes to `listener` on to `target`, which is at
@@ -52,7 +55,15 @@ impl Links {
                 [(dialer, target), (target, dialer)].map(|(a, b)| self.conditions(a, b).delay);
             sleep(there + back).await;
         }
-        let mut far = dial(near.peer_addr()?.ip(), &address).await?;
+        // A stranger who has left keeps its two descriptors here until the guardian has read all
+        // that it sent, so the number of sessions does not bound them.
+        let caller = near.peer_addr()?.ip();
+        let is_stranger =
+            dialer == End::Client && caller.is_loopback() && caller != Ipv4Addr::LOCALHOST;
+        if is_stranger && !descriptors::leaves(DESCRIPTORS_SPARED) {
+            return Ok(());
+        }
+        let mut far = dial(caller, &address).await?;
         near.set_nodelay(true)?;
         far.set_nodelay(true)?;
         let ((near_in, near_out), (far_in, far_out)) = (near.split(), far.split());

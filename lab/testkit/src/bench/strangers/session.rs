@@ -23,7 +23,8 @@ use tokio::{
 
 use super::socket::{self, Reader, Writer};
 use crate::bench::{
-    limits::{FLOOD_PATIENCE, FLOOD_REDIAL},
+    descriptors,
+    limits::{DESCRIPTORS_SPARED, FLOOD_PATIENCE, FLOOD_REDIAL},
     results::Traffic,
 };
 
@@ -48,7 +49,9 @@ impl Stranger {
         sleep(delay).await;
         let _socket = self.sockets.acquire().await;
         loop {
-            _ = self.converse(context.child("session")).await;
+            if descriptors::leaves(DESCRIPTORS_SPARED) {
+                _ = self.converse(context.child("session")).await;
+            }
             sleep(FLOOD_REDIAL).await;
         }
     }
