@@ -19,7 +19,7 @@ use harbormint_testkit::{
     local::{Ports, companion},
 };
 
-/// Gateways in a run on one machine. With two, a member has somewhere else to go.
+/// Gateways in a run on one machine, unless the workload says. With two, a member has somewhere else to go.
 const LOCAL_GATEWAYS: usize = 2;
 
 /// Run a workload against real processes, check every answer, and report what it took.
@@ -34,6 +34,19 @@ pub struct Command {
     /// Replace the rate of every phase.
     #[arg(long, value_name = "REQUESTS_PER_S")]
     rate: Option<f64>,
+
+    /// Multiply the rate of every phase.
+    #[arg(long, value_name = "FACTOR", conflicts_with = "rate")]
+    scale: Option<f64>,
+
+    /// Have the members be real wallets, over TLS, whatever the file says.
+    // It is the workload's `wallets`, which says what it gains.
+    #[arg(long, conflicts_with = "connections")]
+    wallets: bool,
+
+    /// Hold each gateway to so many cores, so that one machine can overload it.
+    #[arg(long, value_name = "CORES")]
+    gateway_cores: Option<f64>,
 
     /// Repeat the keys, notes and arrivals of an earlier run [default: new ones].
     #[arg(long)]
@@ -200,6 +213,12 @@ impl Command {
         if let Some(rate) = self.rate {
             workload = workload.at_rate(rate)?;
         }
+        if let Some(factor) = self.scale {
+            workload = workload.scaled(factor)?;
+        }
+        if self.wallets {
+            workload = workload.with_wallets();
+        }
         if !self.machines.parts.is_empty() {
             return self.play_parts(workload);
         }
@@ -219,7 +238,8 @@ impl Command {
     }
 
     fn play_alone(&self, workload: Workload) -> Result<Report> {
-        let packets = workload.needs_packets().then(|| Packets::new(&workload, LOCAL_GATEWAYS));
+        let gateways = workload.gateways.unwrap_or(LOCAL_GATEWAYS);
+        let packets = workload.needs_packets().then(|| Packets::new(&workload, gateways));
         let packets = packets.transpose()?;
         if self.allow_bbr || self.block_udp {
             let wan = packets.as_ref().context("this workload does not run on real packets")?.wan();
@@ -228,7 +248,7 @@ impl Command {
         }
         let (hosts, ports) = match &packets {
             Some(packets) => (packets.hosts(), Ports::public(self.machines.first_port)?),
-            None => (Hosts::loopback(workload.guardians, LOCAL_GATEWAYS), Ports::any()?),
+            None => (Hosts::loopback(workload.guardians, gateways), Ports::any()?),
         };
         let mut report = Report::default();
         self.prepare(workload, hosts, ports, packets)?.play(None, |results| {
@@ -321,6 +341,7 @@ impl Command {
             outside_faults: self.machines.outside_faults,
             lists_gateways: self.list_gateways,
             connections: self.connections,
+            gateway_cores: self.gateway_cores,
         };
         Run::prepare(setup, machine)
     }

@@ -50,6 +50,9 @@ pub const RATE_PER_MEMBER_THREAD: f64 = 2_500.0;
 /// A deposit counts as so many requests there: it makes four calls, and signs and verifies as it goes.
 pub const DEPOSIT_WEIGHT: f64 = 10.0;
 
+/// So does a real wallet, which shakes hands and verifies its reads.
+pub const WALLET_WEIGHT: f64 = 20.0;
+
 /// A connection to a gateway carries 1,024 calls at once. With one for each this many requests a
 /// second, no call waits for a connection unless the mint stalls for five seconds.
 pub const RATE_PER_CONNECTION: f64 = 200.0;
@@ -93,6 +96,9 @@ pub const LOST_ANSWER_DELAY: Duration = Duration::from_secs(2);
 
 /// The run fails if more than 1% of requests are sent later than this.
 pub const GENERATOR_LAG_P99_MS_MAX: f64 = 100.0;
+
+/// It also fails if real wallets found no socket for more than this fraction of their calls.
+pub const FORGONE_MAX: f64 = 0.01;
 
 /// Answers count for this long after the last phase. Then all faults end.
 pub const DRAIN_S: f64 = 15.0;

@@ -45,6 +45,10 @@ pub struct ClientResults {
     pub flood_payouts: BTreeMap<GuardianId, u64>,
     /// What each gateway sent to and received from members, in measured phases.
     pub gateway_bytes: BTreeMap<Part, Bytes>,
+    /// What the generators' processes used then.
+    pub generator_cpu_s: f64,
+    /// Whether each real wallet called from an address of its own.
+    pub has_own_addresses: bool,
 }
 
 /// What the machines that run guardians, gateways and the reserve have seen.
@@ -208,6 +212,8 @@ impl ClientResults {
         self.blames.extend(other.blames);
         self.history = self.history.take().into_iter().chain(other.history).reduce(Verdict::merge);
         self.notes_respent += other.notes_respent;
+        self.generator_cpu_s += other.generator_cpu_s;
+        self.has_own_addresses |= other.has_own_addresses;
         self.flood_payouts.extend(other.flood_payouts);
         for (gateway, theirs) in other.gateway_bytes {
             self.gateway_bytes.entry(gateway).or_default().add(theirs);

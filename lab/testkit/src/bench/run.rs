@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    ops::Range,
     panic::resume_unwind,
     sync::{
         Arc,
@@ -26,7 +27,7 @@ use super::{
     prepare::{self, Outputs, Plan, Workshop, redemptions, tape},
     progress::say,
     results::{ClientResults, ServerResults},
-    servers::Servers,
+    servers::{Servers, meter},
     vitals::Vitals,
     watch::Watch,
 };
@@ -172,13 +173,27 @@ impl Run {
             let vitals = scope.spawn(|| {
                 Vitals::watch(&self.machine.parts, clock, seconds, &self.folder.fsync_probe())
             });
+            let cpu_s = scope.spawn(|| own_cpu_s(clock, self.setup.workload.measured()));
             servers.follow(clock, || drained.load(Relaxed) == self.setup.generators);
             let mut clients = ClientResults::default();
             for generator in playing {
                 clients.merge(generator.join().unwrap_or_else(|panic| resume_unwind(panic))?);
             }
+            let cpu_s = cpu_s.join().unwrap_or_else(|panic| resume_unwind(panic));
+            if self.machine.parts.iter().any(|part| part.generator().is_some()) {
+                clients.generator_cpu_s = cpu_s;
+            }
             let machines = vec![vitals.join().unwrap_or_else(|panic| resume_unwind(panic))];
             Ok((clients, ServerResults { machines, ..servers.results(clock) }))
         })
     }
+}
+
+/// The CPU time that this process uses during `stretches` of the run. It returns when they are over.
+fn own_cpu_s(clock: Clock, stretches: Vec<Range<f64>>) -> f64 {
+    let read_at = |at_s| {
+        thread::sleep(clock.until(at_s));
+        meter::cpu_s(std::process::id()).unwrap_or_default()
+    };
+    stretches.into_iter().map(|it| -read_at(it.start) + read_at(it.end)).sum()
 }

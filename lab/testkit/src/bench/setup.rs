@@ -1,6 +1,12 @@
 //! What all machines of a run must agree on, and what is each one's own.
 
-use std::{collections::BTreeSet, fmt, path::PathBuf, str::FromStr};
+use std::{
+    collections::BTreeSet,
+    fmt,
+    net::{IpAddr, Ipv4Addr, ToSocketAddrs},
+    path::PathBuf,
+    str::FromStr,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use harbormint_http2::Http2;
@@ -68,6 +74,8 @@ pub struct Machine {
     pub lists_gateways: bool,
     /// How many connections each generator opens to the gateways. By default, enough for its rate.
     pub connections: Option<usize>,
+    /// Each gateway here is stopped whenever it has used more.
+    pub gateway_cores: Option<f64>,
 }
 
 /// A role in a run.
@@ -130,6 +138,13 @@ impl Setup {
         );
         let gateways = 1..=GATEWAYS_MAX;
         ensure!(gateways.contains(&hosts.gateways.len()), "a run has 1 to {GATEWAYS_MAX} gateways");
+        if let Some(count) = self.workload.gateways {
+            ensure!(hosts.gateways.len() == count, "the workload has `gateways = {count}`");
+        }
+        ensure!(
+            machine.gateway_cores.is_none_or(|cores| (0.01..=1024.0).contains(&cores)),
+            "--gateway-cores must be from 0.01 to 1024"
+        );
         ensure!(self.generators > 0, "a run needs a generator");
         let serves = parts.iter().any(|part| matches!(part, Part::Guardian(_) | Part::Gateway(_)));
         let floods = parts.iter().any(|part| part.strangers().is_some());
@@ -168,6 +183,13 @@ impl Setup {
 }
 
 impl Hosts {
+    /// The IPv4 address of `host`. The servers of a run listen on no other.
+    pub(super) fn look_up(host: &str) -> Result<IpAddr> {
+        let found =
+            (host, 0).to_socket_addrs().ok().and_then(|mut all| all.find(|it| it.is_ipv4()));
+        Ok(found.with_context(|| format!("{host} has no IPv4 address"))?.ip())
+    }
+
     /// Everything on this machine.
     pub fn loopback(guardians: usize, gateways: usize) -> Self {
         let here = String::from("127.0.0.1");
@@ -181,6 +203,12 @@ impl Hosts {
 }
 
 impl Machine {
+    /// Whether wallets can each call from an address of their own, which takes the loopback interface.
+    pub(super) fn has_many_addresses(&self) -> bool {
+        let is_here = |host: &String| host.parse().is_ok_and(|it: Ipv4Addr| it.is_loopback());
+        self.hosts.gateways.iter().all(is_here)
+    }
+
     /// The URL of a gateway, and a new connection to it.
     pub(super) fn gateway(&self, number: usize, tls: Option<&Tls>) -> Result<(String, Http2)> {
         let (host, port) = (&self.hosts.gateways[number], self.ports.gateway(number).port());

@@ -24,7 +24,10 @@ impl Tls {
         }
         let secret: [u8; 32] = setup.seed.rng("tls", ()).random();
         let key = KeyPair::try_from([PKCS8_PREFIX, &secret].concat())?;
-        let certificate = CertificateParams::new(hosts.gateways.clone())?.self_signed(&key)?;
+        // Real wallets call a gateway by its address, so that not each has to look its name up.
+        let addresses = hosts.gateways.iter().filter_map(|it| Hosts::look_up(it).ok());
+        let names = addresses.map(|it| it.to_string()).chain(hosts.gateways.clone());
+        let certificate = CertificateParams::new(Vec::from_iter(names))?.self_signed(&key)?;
         Ok(Some(Self { certificate, key }))
     }
 

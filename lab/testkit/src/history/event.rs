@@ -89,6 +89,8 @@ pub enum Event {
         until_us: u64,
     },
     /// One try at a gateway. These show rejections, "try later" and retries, and are not judged.
+    ///
+    /// The benchmark leaves out the questions that a real wallet asks before every payment.
     Call {
         /// Names the call within its part.
         number: u64,

@@ -62,6 +62,7 @@ pub fn measure_cores(
         outside_faults: false,
         lists_gateways: false,
         connections: None,
+        gateway_cores: None,
     };
     let dealt = setup.deal(&machine)?;
     ensure!(!setup.workload.needs_packets(), "this benchmark loses and queues no packets");

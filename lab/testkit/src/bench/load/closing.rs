@@ -44,7 +44,7 @@ impl Members {
         let entries = self.federation.guardian_ids().cycle();
         let spend = async |((request, member), entry): ((Option<Prepared>, _), _)| {
             let request = request.ok_or(Miss::Wrong("it does not unblind to a note".into()))?;
-            self.spend(Visit { ticket, member, entry }, &request).await?;
+            self.spend(Visit { ticket, member, entry, wallet: None }, &request).await?;
             Ok(request.request.inputs.notes().len() as u64)
         };
         for spent in join_all(requests.into_iter().zip(0..).zip(entries).map(spend)).await {

@@ -1,4 +1,4 @@
-//! A generator's connections to the gateways.
+//! The connections to the gateways that a generator's members share, unless they are real wallets.
 
 use std::{
     collections::BTreeMap,
@@ -10,9 +10,13 @@ use std::{
 use anyhow::Result;
 use futures::future::join_all;
 use harbormint_client::{Conviction, gateway::PublishedProof};
+use harbormint_http2::Http2;
 use harbormint_protocol::decode;
 
-use super::{diary::Diary, wire::Wire};
+use super::{
+    diary::Diary,
+    wire::{Carrier, Wire},
+};
 use crate::bench::{
     Machine, Part, Setup, clock::Clock, limits::RATE_PER_CONNECTION, results::Bytes, tls::Tls,
 };
@@ -20,7 +24,7 @@ use crate::bench::{
 /// Calls take turns over the connections, each of which is opened by its first call.
 pub struct Gateways {
     /// As many for each gateway.
-    connections: Vec<Vec<Wire>>,
+    connections: Vec<Vec<(Wire, Http2)>>,
     turn: AtomicUsize,
 }
 
@@ -30,7 +34,10 @@ impl Gateways {
         let all = machine.connections.unwrap_or((rate / RATE_PER_CONNECTION) as usize);
         let each = all.div_ceil(machine.hosts.gateways.len()).max(1);
         let tls = Tls::of(setup, &machine.hosts)?;
-        let wire = |number| Ok(Wire::new(machine.gateway(number, tls.as_ref())?, diary.clone()));
+        let wire = |number| {
+            let (url, http) = machine.gateway(number, tls.as_ref())?;
+            Ok((Wire::new(url.into(), Carrier::Shared(http.clone()), diary.clone()), http))
+        };
         let wires = |number| (0..each).map(|_| wire(number)).collect();
         let connections = (0..machine.hosts.gateways.len()).map(wires).collect::<Result<_>>()?;
         Ok(Self { connections, turn: AtomicUsize::new(0) })
@@ -39,19 +46,19 @@ impl Gateways {
     /// A connection to every gateway, with `member`'s own first.
     pub fn of(&self, member: u64) -> Vec<&Wire> {
         let turn = self.turn.fetch_add(1, Relaxed);
-        let mut all: Vec<_> = self.connections.iter().map(|to| &to[turn % to.len()]).collect();
+        let mut all: Vec<_> = self.connections.iter().map(|to| &to[turn % to.len()].0).collect();
         all.rotate_left((member % self.connections.len() as u64) as usize);
         all
     }
 
     /// What each gateway sends and receives on these connections during `stretches` of the run.
     pub async fn measure(&self, clock: Clock, stretches: Vec<Range<f64>>) -> BTreeMap<Part, Bytes> {
-        let measure = async |(number, wires): (u8, &Vec<Wire>)| {
+        let measure = async |(number, wires): (u8, &Vec<(Wire, Http2)>)| {
             let (mut measured, mut last) = (Bytes::default(), Bytes::default());
             for stretch in &stretches {
                 for (at_s, counts) in [(stretch.start, false), (stretch.end, true)] {
                     clock.sleep_until(at_s).await;
-                    let sum = |way: usize| wires.iter().map(|it| it.http.bytes()[way] as f64).sum();
+                    let sum = |way: usize| wires.iter().map(|it| it.1.bytes()[way] as f64).sum();
                     measured.advance(&mut last, Bytes { received: sum(0), sent: sum(1) }, counts);
                 }
             }

@@ -9,8 +9,8 @@ use harbormint_client::{
     gateway::{Endpoint, Hints},
 };
 use harbormint_protocol::{
-    Certificate, Conflict, Deposit, Federation, GuardianId, Nonce, Rejection, Request, Serial,
-    Terms, encode, limits::READ_ITEMS_MAX,
+    Certificate, Conflict, Deposit, Federation, GuardianId, Inputs, Nonce, Rejection, Request,
+    Serial, Terms, encode, limits::READ_ITEMS_MAX,
 };
 use harbormint_reserve::{self as reserve, Accounts, HttpReserve};
 use rand::RngExt;
@@ -18,6 +18,7 @@ use tokio::{sync::Semaphore, time::sleep};
 
 use super::{
     Ending,
+    device::Devices,
     diary::Diary,
     direct::Direct,
     gateways::Gateways,
@@ -26,6 +27,7 @@ use super::{
     patience::{Miss, Patience},
     scores::{Scores, Ticket},
     verifier::Verifier,
+    wallets::Wallet,
     wire::Wire,
 };
 use crate::{
@@ -42,6 +44,8 @@ pub struct Members {
     pub setup: Setup,
     pub federation: Arc<Federation>,
     pub gateways: Gateways,
+    /// If they are real wallets.
+    pub devices: Option<Devices>,
     pub direct: Direct,
     pub reserve: HttpReserve,
     /// A deposit holds one while it calls the reserve. The wait counts towards its latency.
@@ -67,15 +71,31 @@ pub struct Visit<'a> {
     pub ticket: &'a Ticket,
     pub member: u64,
     pub entry: GuardianId,
+    /// Without one, the member uses the shared connections.
+    pub wallet: Option<&'a Wallet>,
 }
 
 impl Members {
     /// Sees a job through to its final answer, even one that comes too late to count.
-    pub async fn perform(&self, job: Job, ticket: Ticket) {
+    pub async fn perform(self: &Arc<Self>, job: Job, ticket: Ticket) {
         self.scores.sending(&ticket);
-        let visit = Visit { ticket: &ticket, member: job.member, entry: job.entry };
+        let (ticket, Job { kind, number, member, entry, .. }) = (Arc::new(ticket), &job);
+        let (kind, number, member, entry) = (*kind, *number, *member, *entry);
+        let complain = |miss: &Miss| self.scores.miss(format_args!("{kind} number {number}"), miss);
+        // The contenders of a race go straight to the guardians.
+        let devices = self.devices.as_ref().filter(|_| !matches!(job.action, Action::Race(_)));
+        let wallet = devices.map(|it| Wallet::new(it, self, &ticket, &job));
+        if let Some(wallet) = &wallet {
+            _ = Box::pin(wallet.catch_up(self, &job)).await.inspect_err(complain);
+        }
+        let visit = Visit { ticket: &ticket, member, entry, wallet: wallet.as_ref() };
+        let ending = self.act(visit, job.action).await.inspect_err(complain);
+        self.scores.close(&ticket, ending.ok());
+    }
+
+    async fn act(&self, visit: Visit<'_>, action: Action) -> Result<Ending, Miss> {
         let answered = |()| Ending::ANSWERED;
-        let ending = match job.action {
+        match action {
             Action::Spend(prepared) => self.spend(visit, &prepared).await,
             Action::SpendAndCollect(prepared) => {
                 self.spend_and_collect(visit, &prepared).await.map(answered)
@@ -89,11 +109,12 @@ impl Members {
             }
             Action::Race(contenders) => self.race(visit, &contenders).await.map(answered),
             Action::Invalid(bytes) => self.offer_invalid(visit, bytes).await.map(answered),
-        };
-        if let Err(miss) = &ending {
-            self.scores.miss(format_args!("{} number {}", job.kind, job.number), miss);
         }
-        self.scores.close(&ticket, ending.ok());
+    }
+
+    /// The member's way to every gateway, with its own first.
+    fn gateways<'a>(&'a self, visit: Visit<'a>) -> Vec<&'a Wire> {
+        visit.wallet.map_or_else(|| self.gateways.of(visit.member), |it| it.wires.iter().collect())
     }
 
     /// Has a sound request accepted.
@@ -108,7 +129,8 @@ impl Members {
         let prepared = &self.submit_current(visit, prepared).await?.0;
         sleep(LOST_ANSWER_DELAY).await;
         // Another gateway, if there is one, which cannot have kept anything.
-        let gateways = self.gateways.of(visit.member + 1);
+        let mut gateways = self.gateways(visit);
+        gateways.rotate_left(1);
         let collect = async |at: &Wire| at.ask(Endpoint::Collect, prepared.request.summary()).await;
         let issued = self.patience.insist(visit.ticket, &gateways, collect).await;
         let answer = self.record(&prepared.request, issued.map(Answer::Issued))?;
@@ -134,7 +156,7 @@ impl Members {
         };
         let id = self.patience.insist(visit.ticket, &[&self.reserve], pay).await?;
 
-        let gateways = self.gateways.of(visit.member);
+        let gateways = self.gateways(visit);
         let attest = async |at: &Wire| at.ask(Endpoint::AttestDeposit, id).await;
         loop {
             let attested: Certificate<Deposit> =
@@ -157,7 +179,7 @@ impl Members {
         }
     }
 
-    async fn is_signed(&self, verify: impl Fn(&Federation) -> bool) -> bool {
+    pub async fn is_signed(&self, verify: impl Fn(&Federation) -> bool) -> bool {
         let is_true = || ready(each_size(&self.federation).any(|it| verify(&it)));
         self.keysets.confirm(&self.setup, is_true).await
     }
@@ -169,7 +191,7 @@ impl Members {
         let serials: Vec<_> = just_spent.union(&[hot, never_spent].into()).copied().collect();
 
         let (asked_us, nonce) = (self.diary.now_us(), Nonce(rand::random()));
-        let gateways = self.gateways.of(visit.member);
+        let gateways = self.gateways(visit);
         let read = async |at: &Wire| at.ask(Endpoint::Check, (nonce, &serials)).await;
         let readings: Readings = self.patience.insist(visit.ticket, &gateways, read).await?;
         let read =
@@ -266,8 +288,16 @@ impl Members {
         matches!(answer, Answer::Refused(_)).then(|| self.keysets.renew(prepared)).flatten()
     }
 
-    async fn submit(&self, visit: Visit<'_>, request: &Request) -> Result<Answer, Miss> {
-        self.record(request, self.post(visit, encode(request), false).await)
+    async fn submit(&self, visit: Visit<'_>, request: &Arc<Request>) -> Result<Answer, Miss> {
+        // A wallet may have a deposit attested anew, and the record would lack the bytes that it sent.
+        let answer = match visit.wallet.filter(|_| !matches!(request.inputs, Inputs::Deposit(_))) {
+            Some(wallet) => {
+                self.diary.note(Event::Sent { bytes: encode(request), suspect: false });
+                self.patience.persist(visit.ticket, || Box::pin(wallet.submit(request))).await
+            }
+            None => self.post(visit, encode(request), false).await,
+        };
+        self.record(request, answer)
     }
 
     async fn post(&self, visit: Visit<'_>, bytes: Vec<u8>, suspect: bool) -> Result<Answer, Miss> {
@@ -277,7 +307,7 @@ impl Members {
             let hints = Hints { first: Some(visit.entry), attempt };
             at.post(Endpoint::Submit, body.clone(), hints).await
         };
-        self.patience.insist_counting(visit.ticket, &self.gateways.of(visit.member), post).await
+        self.patience.insist_counting(visit.ticket, &self.gateways(visit), post).await
     }
 
     fn record(&self, request: &Request, answer: Result<Answer, Miss>) -> Result<Answer, Miss> {
@@ -319,6 +349,6 @@ fn expect(fate: Fate, expected: Fate) -> Result<(), Miss> {
     require(fate == expected, what)
 }
 
-fn require(holds: bool, otherwise: &str) -> Result<(), Miss> {
+pub fn require(holds: bool, otherwise: &str) -> Result<(), Miss> {
     holds.then_some(()).ok_or_else(|| Miss::Wrong(otherwise.into()))
 }

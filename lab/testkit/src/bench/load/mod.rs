@@ -3,6 +3,8 @@
 
 mod cheats;
 mod closing;
+mod contacts;
+mod device;
 mod diary;
 mod direct;
 mod gateways;
@@ -14,6 +16,7 @@ mod scores;
 mod tally;
 mod verifier;
 mod waits;
+mod wallets;
 mod wire;
 
 use std::{sync::Arc, thread, time::Duration};
@@ -29,10 +32,11 @@ use tokio::{
 };
 
 use self::{
-    cheats::FloodRedemptions, diary::Diary, direct::Direct, gateways::Gateways, keysets::Keysets,
-    members::Members, patience::Patience, scores::Scores, verifier::Verifier,
+    cheats::FloodRedemptions, device::Devices, diary::Diary, direct::Direct, gateways::Gateways,
+    keysets::Keysets, members::Members, patience::Patience, scores::Scores, verifier::Verifier,
 };
 pub use self::{
+    contacts::Contacts,
     tally::{Arrival, Count, Ending, Tally},
     waits::Waits,
 };
@@ -42,7 +46,7 @@ use super::{
     folder::Folder,
     limits::{
         DEPOSIT_WEIGHT, DESCRIPTORS_KEPT, JOBS_OPEN_MAX, MEMBER_THREADS_MAX, POLL_INTERVAL,
-        RATE_PER_MEMBER_THREAD, SEND_TICK,
+        RATE_PER_MEMBER_THREAD, SEND_TICK, WALLET_WEIGHT,
     },
     links::Site,
     prepare::{self, Outputs, tape},
@@ -71,6 +75,7 @@ pub struct Generator<'a> {
     flood: FloodRedemptions,
     diary: Diary,
     gateways: Gateways,
+    devices: Option<Devices>,
     direct: Direct,
     verifier: Verifier,
     runtime: Runtime,
@@ -94,8 +99,9 @@ impl<'a> Generator<'a> {
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let mix = &setup.workload.mix;
         let deposits = mix.get(&Kind::Deposit).map_or(0.0, |it| it / mix.values().sum::<f64>());
+        let weight = if setup.workload.wallets { WALLET_WEIGHT } else { 1.0 };
         let rate = setup.workload.peak_rate() / f64::from(setup.generators)
-            * (1.0 + deposits * (DEPOSIT_WEIGHT - 1.0));
+            * (weight + deposits * (DEPOSIT_WEIGHT - 1.0));
         let threads =
             ((rate / RATE_PER_MEMBER_THREAD).ceil() as usize).clamp(2, MEMBER_THREADS_MAX);
         let threads = threads.min(thread::available_parallelism()?.get());
@@ -104,6 +110,11 @@ impl<'a> Generator<'a> {
             jobs: tape::read(&folder.tape(number))?,
             flood: FloodRedemptions::read(around, number)?,
             gateways: Gateways::new(setup, machine, &diary)?,
+            devices: setup
+                .workload
+                .wallets
+                .then(|| Devices::new(setup, machine, number))
+                .transpose()?,
             direct: Site::DirectClients.run(machine.packets.as_ref(), || {
                 Direct::start(federation.clone(), diary.clone(), folder.scratch(number))
             })?,
@@ -116,7 +127,8 @@ impl<'a> Generator<'a> {
     /// Plays the whole run, and checks its record. Calls `drained` once no answer that counts is
     /// still to come.
     pub fn play(self, clock: Clock, drained: impl FnOnce()) -> Result<ClientResults> {
-        let Self { around, jobs, flood, diary, gateways, direct, verifier, runtime } = self;
+        let Self { around, jobs, flood, diary, gateways, devices, direct, verifier, runtime } =
+            self;
         let Surroundings { setup, federation, watch, .. } = around;
         let scores = Arc::new(Scores::new((*setup).clone(), clock));
         let reserve_sockets = (descriptors_max().saturating_sub(DESCRIPTORS_KEPT) / 2)
@@ -131,6 +143,7 @@ impl<'a> Generator<'a> {
             keysets: Keysets::new(setup.seed, federation.clone()),
             memory: Default::default(),
             gateways,
+            devices,
             direct,
             verifier,
             diary,
@@ -188,7 +201,10 @@ impl<'a> Generator<'a> {
         let verdict = members.diary.recorder.finish()?.check(Effort::default())?;
         let mut results = scores.update(std::mem::take);
         results.history = Some(verdict);
-        results.gateway_bytes = runtime.block_on(bytes)?;
+        results.has_own_addresses = setup.workload.wallets && around.machine.has_many_addresses();
+        for (gateway, bytes) in runtime.block_on(bytes)? {
+            results.gateway_bytes.entry(gateway).or_default().add(bytes);
+        }
         Ok(results)
     }
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use commonware_utils::sync::Mutex;
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
 use harbormint_client::{Attempt, Error, Mint, Quorum};
 use harbormint_protocol::Rejection;
 use harbormint_reserve::HttpReserve;
@@ -56,6 +56,11 @@ pub trait Way {
     fn is_there(&self) -> BoxFuture<'_, bool> {
         Box::pin(async { false })
     }
+
+    /// Whether it reports each try to [`Patience::tried`] by itself.
+    fn reports_tries(&self) -> bool {
+        false
+    }
 }
 
 impl Way for Quorum {}
@@ -65,6 +70,10 @@ impl Way for HttpReserve {}
 impl Way for Wire {
     fn is_there(&self) -> BoxFuture<'_, bool> {
         Box::pin(self.gateway.is_there())
+    }
+
+    fn reports_tries(&self) -> bool {
+        self.line.is_some()
     }
 }
 
@@ -104,23 +113,30 @@ impl Patience {
         let routes = Routes::new(Party::Mint, routes.to_vec()).with_probe(|it| it.is_there());
         let ask = |route: &&'a R, attempt| {
             let (asked_at, answer) = (SystemTime::now(), question(route, attempt));
+            let is_reported = route.reports_tries();
             async move {
                 let answer = answer.await;
-                self.scores.tried(self.clock.at(asked_at), answer.as_ref().err());
+                if !is_reported {
+                    self.tried(ticket, asked_at, answer.as_ref().err());
+                }
                 match answer {
                     Ok(answer) => Ok(Ok(answer)),
                     Err(Error::Rejected(rejection)) => Ok(Err(Miss::Rejected(rejection))),
-                    Err(error) => {
-                        self.excuse(ticket, &error, asked_at);
-                        Err(error.into())
-                    }
+                    Err(error) => Err(error.into()),
                 }
             }
         };
-        let try_once = async || {
-            let answer = routes.ask_counting(MEMBER_TIMEOUT, &ask).await.ok();
-            answer.inspect(|_| *self.last_answer_s.lock() = self.clock.now_s())
-        };
+        self.persist(ticket, || routes.ask_counting(MEMBER_TIMEOUT, &ask).map(Result::ok)).await
+    }
+
+    /// Asks by `question`, which gives `None` when a wallet would give up, and again after healing.
+    pub async fn persist<A, F: Future<Output = Option<Result<A, Miss>>>>(
+        &self,
+        ticket: &Ticket,
+        question: impl Fn() -> F,
+    ) -> Result<A, Miss> {
+        let try_once =
+            async || question().await.inspect(|_| *self.last_answer_s.lock() = self.clock.now_s());
         if let Some(answer) = try_once().await {
             return answer;
         }
@@ -158,9 +174,11 @@ impl Patience {
         self.clock.now_s() < self.healed_s.max(*self.last_answer_s.lock() + HEALING_S)
     }
 
-    /// While more than f guardians are away, a clear "try later" is all that the mint owes.
-    fn excuse(&self, ticket: &Ticket, error: &Error, asked_at: SystemTime) {
-        if matches!(error, Error::Busy { .. }) && self.watch.has_seen_outage_since(asked_at) {
+    /// Takes note of a try that has just ended.
+    pub fn tried(&self, ticket: &Ticket, asked_at: SystemTime, error: Option<&Error>) {
+        self.scores.tried(self.clock.at(asked_at), error);
+        // While more than f guardians are away, a clear "try later" is all that the mint owes.
+        if matches!(error, Some(Error::Busy { .. })) && self.watch.has_seen_outage_since(asked_at) {
             self.scores.close(ticket, Some(Ending::Excused));
         }
     }

@@ -8,7 +8,7 @@ use std::{
 use commonware_utils::sync::Mutex;
 use harbormint_client::Error;
 
-use super::{Arrival, Ending, Tally, patience::Miss};
+use super::{Arrival, Contacts, Ending, Tally, patience::Miss};
 use crate::bench::{
     Setup, clock::Clock, limits::EXAMPLES_MAX, results::ClientResults, workload::Kind,
 };
@@ -53,6 +53,13 @@ impl Scores {
             && matches!(error, None | Some(Error::Busy { .. } | Error::PayoutsBacklogged))
         {
             self.results.lock().tally.tried(asked_s, took_s, error.is_some());
+        }
+    }
+
+    /// Counts something about a connection or a call for this request, until the end of the run.
+    pub fn contact(&self, ticket: &Ticket, count: impl FnOnce(&mut Contacts)) {
+        if self.clock.now_s() <= self.setup.drained_s() {
+            count(self.results.lock().tally.contacts(ticket.arrival.at_s));
         }
     }
 

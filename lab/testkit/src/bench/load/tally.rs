@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use super::Waits;
+use super::{Contacts, Waits};
 use crate::bench::workload::{Kind, Workload};
 
 /// The counts of a run.
@@ -69,6 +69,8 @@ pub struct Second {
     pub answers: Waits,
     /// and of those that were told to try later.
     pub turned_away: Waits,
+    /// Of the real wallets that were due in it.
+    pub contacts: Contacts,
 }
 
 /// What a tally needs to know of a request.
@@ -127,6 +129,10 @@ impl Tally {
         waits.end(took_s);
     }
 
+    pub fn contacts(&mut self, at_s: f64) -> &mut Contacts {
+        &mut self.second(at_s).contacts
+    }
+
     pub fn merge(&mut self, other: &Self) {
         for (kind, theirs) in &other.kinds {
             self.kinds.entry(*kind).or_default().add(*theirs);
@@ -145,6 +151,7 @@ impl Tally {
             ours.waits.merge(&theirs.waits);
             ours.answers.merge(&theirs.answers);
             ours.turned_away.merge(&theirs.turned_away);
+            ours.contacts.add(&theirs.contacts);
         }
         for (index, bits) in other.pulse.iter().enumerate() {
             *grown(&mut self.pulse, index, u8::default) |= bits;
@@ -190,6 +197,7 @@ impl Tally {
             waits: Waits::coarse(),
             answers: Waits::coarse(),
             turned_away: Waits::coarse(),
+            contacts: Contacts::default(),
         };
         grown(&mut self.seconds, at_s as usize, empty)
     }

@@ -14,6 +14,7 @@ use crate::bench::{
 pub struct Cost {
     pub guardian_cpu_us_per_served: Option<f64>,
     pub gateway_cpu_us_per_served: Option<f64>,
+    pub generator_cpu_us_per_request: Option<f64>,
     pub verifications_per_request: Option<f64>,
     pub bytes_per_served: BTreeMap<Part, Bytes>,
     pub link_bytes_per_served: BTreeMap<Part, Bytes>,
@@ -22,7 +23,8 @@ pub struct Cost {
 
 impl Cost {
     pub fn of(Results { clients, servers, .. }: &Results) -> Self {
-        let was_asked = clients.tally.kinds.values().any(|count| count.sent > 0);
+        let asked: u64 = clients.tally.kinds.values().map(|count| count.sent).sum();
+        let was_asked = asked > 0;
         let each = |all| ratio(all, clients.tally.served as f64).or(was_asked.then_some(NEVER));
         let bytes_each = |usage: &Usage, Bytes { sent, received }| {
             Some((usage.part, Bytes { sent: each(sent)?, received: each(received)? }))
@@ -43,6 +45,7 @@ impl Cost {
                 .map(|it| it.cpu_s * 1e6)
                 .reduce(|a, b| a + b)
                 .and_then(each),
+            generator_cpu_us_per_request: ratio(clients.generator_cpu_s * 1e6, asked as f64),
             verifications_per_request: all()
                 .filter(|it| it.part.guardian().is_some())
                 .map(|it| it.verifications)

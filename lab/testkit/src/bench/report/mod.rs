@@ -5,6 +5,7 @@ mod burst;
 mod cost;
 mod html;
 mod machines;
+mod members;
 mod path;
 mod ramp;
 mod rejoin;
@@ -20,7 +21,7 @@ use harbormint_wan::Counts;
 use serde::Serialize;
 
 pub use self::breakdown::Window;
-use self::{breakdown::Breakdown, burst::Burst, cost::Cost, ramp::Ramp};
+use self::{breakdown::Breakdown, burst::Burst, cost::Cost, members::Members, ramp::Ramp};
 use super::{
     Part, Results,
     load::{Count, Waits},
@@ -41,6 +42,8 @@ pub struct Report {
     pub seed: u64,
     pub passed: bool,
     pub failures: Vec<String>,
+    #[serde(flatten)]
+    members: Members,
     pub requests_per_s: Option<f64>,
     pub reissues_per_s: Option<f64>,
     pub notes_in_per_s: Option<f64>,
@@ -107,6 +110,8 @@ struct Moment {
     p99_ms: Option<f64>,
     max_ms: Option<f64>,
     turned_away: u64,
+    connections: u64,
+    calls: u64,
     refusal_p99_ms: Option<f64>,
     answer_p99_ms: Option<f64>,
 }
@@ -140,6 +145,7 @@ impl Report {
             seed: setup.seed.0,
             passed: false,
             failures: Vec::new(),
+            members: Members::of(results),
             requests_per_s: per_s(requests),
             reissues_per_s: per_s(tally.flow.reissues),
             notes_in_per_s: per_s(tally.flow.notes_in),
@@ -226,6 +232,8 @@ fn timeline(Results { setup, clients, .. }: &Results) -> Vec<Moment> {
         p99_ms: quantile_ms(&counts.waits, 0.99),
         max_ms: quantile_ms(&counts.waits, 1.0),
         turned_away: counts.turned_away.count(),
+        connections: counts.contacts.connections,
+        calls: counts.contacts.calls.values().sum(),
         refusal_p99_ms: quantile_ms(&counts.turned_away, 0.99),
         answer_p99_ms: quantile_ms(&counts.answers, 0.99),
     });

@@ -9,7 +9,7 @@ use super::{Cost, Count, Flood, NEVER, Report, honest, ratio};
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "{}, seed {}\n", self.name, self.seed)?;
+        writeln!(f, "{}, seed {}\n{}\n", self.name, self.seed, self.members.members)?;
         let mut row = |name: &str, value: Option<f64>, decimals, unit: &str| match value {
             Some(_) => writeln!(f, "  {name:<26}{:>12} {unit}", figure(value, decimals)),
             None => Ok(()),
@@ -59,6 +59,7 @@ impl fmt::Display for Report {
         row("gateways' CPU", self.gateway_cpu_us_per_request, 0, "µs a request")?;
         row("  for each served", self.cost.gateway_cpu_us_per_served, 0, "µs")?;
         row("each gateway's open files", self.gateway_open_files, 0, "at least")?;
+        row("generators' CPU", self.cost.generator_cpu_us_per_request, 0, "µs a request")?;
         row("generator's lag, p99", self.generator_lag_p99_ms, 1, "ms")?;
         if let Some(Counts { sent, lost, overflowed, late, missed }) = self.packets {
             row("packets", Some(sent as f64), 0, "in the whole run")?;
@@ -74,7 +75,7 @@ impl fmt::Display for Report {
         row("spent after the run", Some(self.notes_respent as f64), 0, "new notes")?;
         writeln!(f, "  {:<26}{:>12}", "wrong answers", self.wrong_answers)?;
         writeln!(f, "  {:<26}{:>12}", "liars", list(&self.liars))?;
-        write!(f, "{}", self.cost)?;
+        write!(f, "{}{}", self.cost, self.members)?;
         write!(f, "{}", self.breakdown)?;
         self.ramp.iter().try_for_each(|ramp| write!(f, "{ramp}"))?;
 

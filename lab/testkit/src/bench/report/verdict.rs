@@ -1,7 +1,11 @@
 //! Every reason for which a run fails.
 
 use super::{Report, table::figure};
-use crate::bench::{Results, limits::GENERATOR_LAG_P99_MS_MAX, workload::FaultKind};
+use crate::bench::{
+    Results,
+    limits::{FORGONE_MAX, GENERATOR_LAG_P99_MS_MAX},
+    workload::FaultKind,
+};
 
 const FELL_BEHIND: &str = "the generator fell behind";
 
@@ -26,6 +30,10 @@ pub fn failures(results: &Results, report: &Report) -> Vec<String> {
     if report.generator_fell_behind() {
         let lag = figure(report.generator_lag_p99_ms, 0);
         failures.push(format!("{FELL_BEHIND}: it sent 1% over {lag} ms late"));
+    }
+    if let Some(part) = report.members.calls_forgone.filter(|it| *it > FORGONE_MAX) {
+        let what = "it had no open file or port for";
+        failures.push(format!("{FELL_BEHIND}: {what} {:.1}% of its calls", part * 100.0));
     }
     for (index, fault) in results.setup.workload.faults.iter().enumerate() {
         let sent = results.servers.floods.get(&index).map_or(0, |traffic| traffic.sent);

@@ -4,7 +4,7 @@ mod clocks;
 mod faults;
 mod floods;
 mod listing;
-mod meter;
+pub(super) mod meter;
 mod operators;
 mod outages;
 mod processes;
@@ -145,6 +145,19 @@ impl<'a> Servers<'a> {
                 };
                 servers.aim_worker(node, guardian, host, packets.is_none() && slows);
                 threads = threads_each(guardians + workers)?.to_string();
+            }
+            let cores = machine.gateway_cores.filter(|_| matches!(node, Node::Gateway(_)));
+            if let Some(cores) = cores {
+                threads = cores.ceil().to_string();
+            }
+            if matches!(node, Node::Gateway(_))
+                && setup.workload.wallets
+                && machine.has_many_addresses()
+            {
+                // Each member has an address, so the gateway can keep its usual limit for each.
+                let line = servers.processes.local.command_line(node);
+                let at = line.iter().position(|it| it == "--rate-limit");
+                line.drain(at.map_or(0..0, |at| at..at + 2));
             }
             if machine.is_first_release {
                 first_release::drop_new_flags(&mut servers.processes.local, node);

@@ -36,6 +36,7 @@ pub struct Processes {
     pub packets: Option<Packets>,
     /// The ways to the gateways, which may speak only TLS.
     gateways: BTreeMap<Node, Http2>,
+    gateway_cores: Option<f64>,
     runtime: Runtime,
     meters: BTreeMap<Node, Meter>,
     paused: BTreeSet<Node>,
@@ -60,6 +61,7 @@ impl Processes {
             local,
             packets: machine.packets.clone(),
             gateways,
+            gateway_cores: machine.gateway_cores,
             runtime: Builder::new_multi_thread().worker_threads(1).enable_all().build()?,
             meters,
             paused: BTreeSet::new(),
@@ -109,7 +111,13 @@ impl Processes {
             return Ok(false);
         }
         meter.restart();
-        Site::Server(node).run(self.packets.as_ref(), || self.local.start(node)).map(|()| true)
+        Site::Server(node).run(self.packets.as_ref(), || self.local.start(node))?;
+        self.hold_gateway(node).map(|()| true)
+    }
+
+    fn hold_gateway(&mut self, node: Node) -> Result<()> {
+        let cores = self.gateway_cores.filter(|_| matches!(node, Node::Gateway(_)));
+        cores.map_or(Ok(()), |_| self.set_cores(node, cores))
     }
 
     /// Ends them at the same moment.
@@ -176,7 +184,10 @@ impl Processes {
                 self.set_cores(node, None)?;
                 self.local.begin_pause(node)
             }
-            Some(_) if !paused && self.paused.remove(&node) => self.local.resume(node),
+            Some(_) if !paused && self.paused.remove(&node) => {
+                self.local.resume(node)?;
+                self.hold_gateway(node)
+            }
             _ => Ok(()),
         }
     }

@@ -24,6 +24,7 @@ pub use network::Network;
 pub use workers::Workers;
 
 use super::limits::{FLOOD_PRELOADED_MIN, PRELOADED_KEYSETS_MAX, RATE_MAX, RUN_SECONDS_MAX};
+use crate::local::GATEWAYS_MAX;
 
 /// A workload. One that came from [`Workload::read`] or from `parse` has been checked.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,6 +37,12 @@ pub struct Workload {
     pub workers: Workers,
     #[serde(default = "default_members")]
     pub members: u64,
+    // Gain: the figures are of members as they are. Off, since shared connections load the guardians
+    // at a fraction of the gateways' and generators' CPU. Turn it on to measure gateways, or the
+    // whole. See journal/real-wallets.md.
+    #[serde(default)]
+    pub wallets: bool,
+    pub gateways: Option<usize>,
     #[serde(default)]
     pub preloaded_spent: u64,
     #[serde(default = "default_keysets")]
@@ -152,6 +159,22 @@ impl Workload {
         Ok(self)
     }
 
+    /// The same workload, with every rate so many times as high.
+    pub fn scaled(mut self, factor: f64) -> Result<Self> {
+        for phase in &mut self.phases {
+            phase.rate *= factor;
+            phase.end_rate = phase.end_rate.map(|rate| rate * factor);
+        }
+        self.check()?;
+        Ok(self)
+    }
+
+    /// The same workload, with real wallets over TLS for its members.
+    pub fn with_wallets(mut self) -> Self {
+        (self.wallets, self.network.tls) = (true, true);
+        self
+    }
+
     /// How long the phases last together.
     pub fn seconds(&self) -> f64 {
         self.phases.iter().map(|phase| phase.seconds).sum()
@@ -248,6 +271,10 @@ impl Workload {
         ensure!(
             (GUARDIANS_MIN..=GUARDIANS_MAX).contains(&self.guardians),
             "`guardians` must be {GUARDIANS_MIN} to {GUARDIANS_MAX}"
+        );
+        ensure!(
+            self.gateways.is_none_or(|count| (1..=GATEWAYS_MAX).contains(&count)),
+            "`gateways` must be 1 to {GATEWAYS_MAX}"
         );
         ensure!(self.members > 0, "`members` must be at least 1");
         ensure!(
@@ -373,8 +400,8 @@ pub(crate) mod tests {
     #[test]
     fn every_workload_in_the_repository_is_valid() {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-        let entries =
-            ["", "engines", "floods", "network"].map(|it| fs::read_dir(folder.join(it)).unwrap());
+        let entries = ["", "engines", "floods", "network", "wallets"]
+            .map(|it| fs::read_dir(folder.join(it)).unwrap());
         let paths = entries.into_iter().flatten().map(|entry| entry.unwrap().path());
         let files: Vec<_> =
             paths.filter(|path| path.extension().is_some_and(|it| it == "toml")).collect();
