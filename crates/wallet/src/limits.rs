@@ -132,6 +132,9 @@ pub const BULK_TIMEOUT_MS: u64 = 10_000;
 /// guardians are dialled. A gateway that swallows requests costs this much.
 pub const LIVE_GATEWAY_TIMEOUT_MS: u64 = 12_000;
 
+/// What that gateway must leave for each of the others, in a short question.
+pub(crate) const SHORTEST_TURN_MS: u64 = 250;
+
 /// How long each question may hold up a command that is about something else.
 pub const FIRST_QUESTIONS_TIMEOUT_MS: u64 = 5_000;
 
@@ -157,6 +160,9 @@ pub(crate) const BROKEN_PAUSE_MS: u64 = 250;
 
 /// Those two double with each failure, up to this. So all who wait are back this soon after a crowd has gone.
 pub const BACKOFF_MS_MAX: u64 = 8_000;
+
+/// Such a pause is cut short so that a last try has this long.
+pub(crate) const LAST_TRY_MS: u64 = 1_000;
 
 /// The first pause after "try later" is at most [`ROUTE_TIMEOUT_MS`], and each next one at most this many
 /// times that. The second is then under 5 s, and a mint that stays busy is asked five times in 30 s.

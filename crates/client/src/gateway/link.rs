@@ -149,14 +149,14 @@ impl Http for Link {
             Some(end) => timeout_at(end, link.turn.lock()).await.ok(),
             None => None,
         };
-        let sender = match link.with_state(Connected::take) {
-            Some(sender) => sender,
-            None => link.dial().await?,
-        };
-        match sender {
-            Sender::Multiplexed(mut sender) => link.read(sender.send_request(request).await?).await,
-            Sender::Single(sender) => link.call_alone(sender, request).await,
+        if let Some(kept) = link.with_state(Connected::take) {
+            match link.send(kept, request.clone()).await {
+                // The server had closed that connection, so the call has not left.
+                Err(error) if error.downcast_ref().is_some_and(hyper::Error::is_canceled) => {}
+                response => return response,
+            }
         }
+        link.send(link.dial().await?, request).await
     }
 
     fn is_connected(&self) -> bool {
@@ -192,6 +192,17 @@ impl Shared {
             })
         };
         Box::pin(timeout(CONNECT_TIMEOUT, dial)).await?
+    }
+
+    async fn send(
+        &self,
+        sender: Sender,
+        request: Request<Full<Bytes>>,
+    ) -> Result<Response, Failure> {
+        match sender {
+            Sender::Multiplexed(mut sender) => self.read(sender.send_request(request).await?).await,
+            Sender::Single(sender) => self.call_alone(sender, request).await,
+        }
     }
 
     /// Makes a call over HTTP/1.1, and keeps the connection for the next.

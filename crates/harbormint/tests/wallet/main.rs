@@ -4,6 +4,7 @@
 
 mod amendments;
 mod backups;
+mod connections;
 mod days;
 mod mishaps;
 mod moves;

@@ -106,13 +106,13 @@ fn a_member_who_gives_up_waiting_hears_whether_the_payment_will_be_made() {
         let gateway = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", gateway.local_addr().unwrap());
         let command = alice.start(&format!("{arguments} --gateway {url} --timeout 600"));
-        // It first asks for the restore notices and the amendments.
+        // Its first questions and its probes get no answer either.
         let mut held = Vec::new();
         for mut call in gateway.incoming().map(Result::unwrap) {
-            let mut start = [0; 13];
-            call.read_exact(&mut start).unwrap();
+            let mut start = [0; 12];
+            let is_request = call.read_exact(&mut start).is_ok() && start == *b"POST /submit";
             held.push(call);
-            if ![b"POST /notices", b"GET /amendmen"].contains(&&start) {
+            if is_request {
                 break;
             }
         }

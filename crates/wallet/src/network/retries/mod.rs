@@ -135,7 +135,7 @@ impl<T> Routes<T> {
         let mut vanishing = pin!(Fuse::terminated());
         let mut latest: Option<AbortHandle> = None;
         loop {
-            if let Some(index) = tries.begin() {
+            if let Some(index) = tries.begin(asking.is_empty()) {
                 let is_first = tries.refusals == 0 && asking.is_empty();
                 let attempt = if is_first { Attempt::First } else { Attempt::Later };
                 let (answer, handle) = abortable(question(&self.routes[index], attempt));

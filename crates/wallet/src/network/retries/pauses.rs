@@ -6,8 +6,8 @@ use std::{
 };
 
 use crate::limits::{
-    BACKOFF_MS_MAX, BROKEN_PAUSE_MS, BUSY_PAUSE_GROWTH, BUSY_PAUSE_MS_MAX, RETRY_DELAY_MS,
-    ROUTE_TIMEOUT_MS,
+    BACKOFF_MS_MAX, BROKEN_PAUSE_MS, BUSY_PAUSE_GROWTH, BUSY_PAUSE_MS_MAX, LAST_TRY_MS,
+    RETRY_DELAY_MS, ROUTE_TIMEOUT_MS,
 };
 
 /// Members who were turned away together must not come back together. But one member's questions
@@ -30,11 +30,12 @@ impl Pauses {
         // Nor does a pause far outlast the overload so far, which may end at any moment.
         let believed_ms = ROUTE_TIMEOUT_MS as f64 * BUSY_PAUSE_GROWTH.powi(refusals);
         let believed = Duration::from_millis(BUSY_PAUSE_MS_MAX.min(believed_ms as u64));
-        let mut longest = hint.saturating_mul(2).min(believed).max(backoff(refusals, time_left));
-        if untried > 0 {
-            longest = longest.min(time_left / (untried as u32 + 1));
+        let asked_for = self.up_to(hint.saturating_mul(2).min(believed), refusals);
+        let pause = asked_for.max(self.backoff(refusals, time_left));
+        match untried {
+            0 => pause,
+            _ => pause.min(self.up_to(time_left / (untried as u32 + 1), refusals)),
         }
-        self.up_to(longest, refusals)
     }
 
     /// Before any route is tried after a call that broke off, and that `took` so long.
@@ -46,18 +47,23 @@ impl Pauses {
 
     /// Before the same route is tried, on which so many calls have broken off.
     pub fn of_route(&self, breaks: i32, time_left: Duration) -> Duration {
-        self.up_to(backoff(breaks, time_left), breaks).max(Duration::from_millis(RETRY_DELAY_MS))
+        self.backoff(breaks, time_left).max(Duration::from_millis(RETRY_DELAY_MS))
+    }
+
+    /// Repeats thin out whatever the gateways ask for, but one comes just in time for an answer.
+    fn backoff(&self, count: i32, time_left: Duration) -> Duration {
+        let pause = self.up_to(doubled(RETRY_DELAY_MS, count), count);
+        let until_last = time_left.saturating_sub(Duration::from_millis(LAST_TRY_MS));
+        if until_last < Duration::from_millis(RETRY_DELAY_MS) {
+            pause
+        } else {
+            pause.min(until_last)
+        }
     }
 
     fn up_to(&self, longest: Duration, count: i32) -> Duration {
         longest.mul_f64(0.5 + (self.0.hash_one(count) % 1_000) as f64 / 2_000.0)
     }
-}
-
-/// Repeats thin out whatever the gateways ask for, but the last comes near the end of the wait.
-fn backoff(count: i32, time_left: Duration) -> Duration {
-    let first = Duration::from_millis(RETRY_DELAY_MS);
-    doubled(RETRY_DELAY_MS, count).min(time_left.saturating_sub(first)).max(first)
 }
 
 fn doubled(first_ms: u64, times: i32) -> Duration {

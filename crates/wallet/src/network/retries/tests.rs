@@ -140,9 +140,10 @@ impl Behind {
 /// Asks once, and returns how long that took, and the calls and probes at all the gateways.
 async fn ask_behind(routes: &Routes<Behind>, work_s: impl Fn(usize) -> u64) -> (f64, usize, usize) {
     let began = Instant::now();
-    let ask = |it| {
+    let ask = async |it: &Behind| {
         let index = routes.all().iter().position(|other| std::ptr::eq(it, other)).unwrap();
-        Behind::answer(it, &it.calls, Duration::from_secs(work_s(index))).map(Ok)
+        it.answer(&it.calls, Duration::from_secs(work_s(index))).await;
+        Ok(())
     };
     routes.ask(Duration::from_secs(30), ask).await.unwrap();
     let sum = |of: fn(&Behind) -> &AtomicUsize| {
@@ -203,7 +204,7 @@ async fn repeats_thin_out_after_every_kind_of_refusal_and_are_never_far_apart() 
         let tries = tries(error).await;
         assert!(tries.len() <= tries_max, "{tries:?}");
         assert!(tries.windows(2).all(|it| it[1].0 - it[0].0 <= 8.01), "{tries:?}");
-        assert!(tries.last().unwrap().0 > 28.0, "{tries:?}");
+        assert!(tries.last().unwrap().0 > 28.4, "{tries:?}");
     }
 }
 

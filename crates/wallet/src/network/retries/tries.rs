@@ -11,10 +11,11 @@ use super::{
 };
 use crate::{
     Error, Miss,
-    limits::{LIVE_GATEWAY_TIMEOUT_MS, RETRY_DELAY_MS},
+    limits::{LIVE_GATEWAY_TIMEOUT_MS, RETRY_DELAY_MS, SHORTEST_TURN_MS},
 };
 
 const LIVE_GATEWAY_TIMEOUT: Duration = Duration::from_millis(LIVE_GATEWAY_TIMEOUT_MS);
+const SHORTEST_TURN: Duration = Duration::from_millis(SHORTEST_TURN_MS);
 
 /// What one question has tried, and what it tries next.
 pub(super) struct Tries<'a, T> {
@@ -65,14 +66,13 @@ impl<'a, T> Tries<'a, T> {
         }
     }
 
-    /// The route to ask now, if any.
-    pub fn begin(&mut self) -> Option<usize> {
+    /// The route to ask now, if any. Its call `is_alone` if no other is under way.
+    pub fn begin(&mut self, is_alone: bool) -> Option<usize> {
         let now = Instant::now();
         let place = self.idle.iter().position(|(_, at)| now >= self.next_at.max(*at))?;
         let (index, _) = self.idle.remove(place)?;
         self.untried -= usize::from(place < self.untried);
-        let patience = self.probe_of(index).map_or(self.of.patience, |_| LIVE_GATEWAY_TIMEOUT);
-        self.next_at = now + patience.min(self.turn(now));
+        self.next_at = now + self.patience(index, is_alone, now);
         self.latest = index;
         Some(index)
     }
@@ -153,6 +153,21 @@ impl<'a, T> Tries<'a, T> {
         let cause = self.cause.unwrap_or_else(|| "time ran out".into());
         let holdup = self.past.into_iter().find_map(|it| it.holdup);
         holdup.unwrap_or(Error::NoAnswer { party: self.of.party, cause })
+    }
+
+    /// How long a call holds back the next, unless its route seems to be gone.
+    fn patience(&self, index: usize, is_alone: bool, now: Instant) -> Duration {
+        if self.probe_of(index).is_none() {
+            return self.of.patience.min(self.turn(now));
+        }
+        let (untried, left) = (self.untried as u32, self.all_tried_by - now);
+        let longest = match untried {
+            0 => ROUTE_TIMEOUT.max((self.deadline - now) / 2),
+            // It is far more likely slow than a cheat, so the others must make do with what it leaves.
+            _ if is_alone => left.saturating_sub(SHORTEST_TURN * (untried - 1)).max(self.turn(now)),
+            _ => left / (untried + 1),
+        };
+        longest.min(LIVE_GATEWAY_TIMEOUT)
     }
 
     /// The time that each untried route can be given.
