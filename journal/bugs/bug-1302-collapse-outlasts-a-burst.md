@@ -18,4 +18,6 @@
 
 **What was tried,** with four gateways of a fifth of a core. Allowing any number of cancelled calls did not end the collapse, nor did holding back those that were given up. One gateway alone, at a quarter of the rate, recovered within 60 s.
 
-**The tests.** Two are expected to fail, for the second and third steps. wallet: `a_wallet_does_not_multiply_its_calls_to_gateways_that_are_behind`. transport: `calls_that_were_given_up_do_not_break_the_others_on_their_connection`. Only the workloads show the whole collapse.
+**The wallets' part is mended.** Both keep one call under way, and thin out their repeats. [One request, one call](../one-request-one-call.md) has the rules and their cost. `a_wallet_does_not_multiply_its_calls_to_gateways_that_are_behind` shows it, and so does its twin in the web wallet's `http.test.ts`.
+
+**The tests.** One is expected to fail, for the third step. transport: `calls_that_were_given_up_do_not_break_the_others_on_their_connection`. Only the workloads show the whole collapse.
