@@ -185,6 +185,11 @@ impl Budget {
         })))
     }
 
+    /// Gives it `amount` beyond its rate, but not beyond its burst.
+    pub fn top_up(&self, amount: Duration) {
+        self.0.update(|state| state.bucket.refund(self.0.size, amount));
+    }
+
     /// How many payments wait for it.
     pub fn waiting(&self) -> usize {
         self.0.state.lock().waiting.len()
