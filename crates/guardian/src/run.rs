@@ -386,6 +386,7 @@ pub async fn run_on<E: Runtime>(
         context: context.child("intake"),
         federation,
         ledger,
+        notice_pages: Default::default(),
         watches,
         rewarded,
         admission: admission,

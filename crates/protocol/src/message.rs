@@ -92,12 +92,14 @@ pub enum Query {
     /// This session cannot use the shares of these guardians, with a bit for each. Name others to verify
     /// the requests that it submits. There is no answer.
     Avoid(u32),
+    /// In this session, [abridge](Bulletin::abridge) bulletins. There is no answer.
+    Abridge,
 }
 
 impl Query {
     /// Whether some guardians of this version may not know it, and would ignore its whole frame.
     pub fn needs_own_frame(&self) -> bool {
-        matches!(self, Self::Accuse(_) | Self::ExplainReadiness | Self::Era(_))
+        matches!(self, Self::Accuse(_) | Self::ExplainReadiness | Self::Era(_) | Self::Abridge)
     }
 }
 

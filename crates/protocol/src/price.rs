@@ -16,6 +16,9 @@ pub const PAGE: Duration = Duration::from_micros(100);
 /// Reading a page of restore notices, which is four values of the store, and sending its 6 KiB.
 pub const LIST: Duration = Duration::from_micros(450);
 
+/// So many of the newest pages of restore notices need no disk: a guardian keeps them, in 6 MiB.
+pub const NOTICE_PAGES_KEPT: usize = 1_024;
+
 /// The pairings that a batch needs, however small it is.
 pub const BATCH: Duration = Duration::from_micros(1_100);
 
@@ -44,6 +47,11 @@ pub fn reward(request: &Request) -> Duration {
 /// Making a request's shares again.
 pub fn shares(terms: &Terms) -> Duration {
     Duration::from_micros(20) * terms.outputs.len() as u32 + QUERY
+}
+
+/// Copying and hashing so many bytes that are signed, but [not sent](crate::Bulletin::abridge).
+pub fn repeated(bytes: usize) -> Duration {
+    Duration::from_nanos(bytes as u64)
 }
 
 fn notes(request: &Request) -> u32 {

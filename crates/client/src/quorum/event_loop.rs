@@ -119,7 +119,7 @@ pub fn start<E: Runtime>(runtime: E, config: Config) -> Started {
                 address: addresses.get(&guardian).cloned(),
                 identity: identity.clone(),
                 // A new session must take a question about every call, and every proof.
-                queries_max: 2 * calls_max + WRITE_QUERIES_MAX,
+                queries_max: 3 * calls_max + WRITE_QUERIES_MAX,
                 tap: tap.clone(),
                 unverified: unverified.clone(),
                 awaited_until,
@@ -272,6 +272,10 @@ impl<E: Runtime> EventLoop<E> {
                 self.requests.shared.pace.connected(guardian, self.now);
                 self.sessions.send(guardian, Query::ExplainPauses);
                 self.sessions.send(guardian, Query::DivideShares);
+                // Only a gateway reads one page for many.
+                if !self.hold.is_zero() {
+                    self.sessions.send(guardian, Query::Abridge);
+                }
                 // The guardian may have lost its disk since it was last told.
                 if let Some(receipt) = self.requests.shared.furthest_receipt() {
                     self.sessions.send(guardian, Query::Show(Box::new(receipt)));

@@ -60,7 +60,7 @@ impl Quorum {
             submits: Arc::new(Semaphore::new(calls_max)),
             collects: Arc::new(Semaphore::new(calls_max.div_ceil(4))),
             deposits: Arc::new(Semaphore::new(calls_max.div_ceil(4))),
-            other_calls: Arc::new(Semaphore::new(calls_max.div_ceil(4))),
+            other_calls: Arc::new(Semaphore::new(calls_max)),
             connected,
             ready,
             convictions,

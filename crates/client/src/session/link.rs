@@ -272,8 +272,11 @@ impl Link {
                 () = silence => return Err(End::Silent),
             };
             self.show(Direction::Received, &frame);
-            let reply = decode(&frame).map_err(|_| End::Garbled)?;
-            drop(allowance.pay(price::reply(&reply, frame.len())).await);
+            let (mut reply, mut len) = (decode(&frame).map_err(|_| End::Garbled)?, frame.len());
+            if let Reply::Bulletin(bulletin) = &mut reply {
+                len += bulletin.unabridge().ok_or(End::Garbled)?;
+            }
+            drop(allowance.pay(price::reply(&reply, len)).await);
             self.report(match reply {
                 Reply::Notices(notices) => {
                     if let Some(said) = notices

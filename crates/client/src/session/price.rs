@@ -49,6 +49,7 @@ pub fn answer(query: &Query) -> Duration {
         | Query::Show(_)
         | Query::ExplainPauses
         | Query::DivideShares
+        | Query::Abridge
         | Query::ExplainReadiness => Duration::ZERO,
     }
 }

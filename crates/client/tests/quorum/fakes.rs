@@ -84,6 +84,8 @@ pub struct State {
     /// From a guardian's taking a request to the block that holds it.
     pub ordering: Duration,
     pub stalled: bool,
+    /// How many restore notices there are, if not one for each accepted request.
+    pub notices: Option<u8>,
     /// All but pings, with the guardian that was asked.
     pub queries: Vec<(usize, Query)>,
     /// Who has had to make the shares of which request.
@@ -102,6 +104,7 @@ struct Session {
     /// Those of them that want only a verifier's shares.
     if_verifier: BTreeSet<RequestId>,
     avoided: u32,
+    abridges: bool,
     statements: Vec<Statement>,
     notices: Vec<Notice>,
 }
@@ -116,6 +119,7 @@ impl Fakes {
             delay: [Duration::from_millis(40); 7],
             ordering: Duration::from_millis(190),
             stalled: false,
+            notices: None,
             queries: Vec::new(),
             signed: Vec::new(),
             verifiers: BTreeMap::new(),
@@ -179,9 +183,9 @@ impl Fakes {
         let accepted = session::accept(handshake, &namespace, identity, sink, stream, bytes_max);
         let Ok((mut sender, mut receiver)) = accepted.await else { return };
         let (replies, mut outbox) = mpsc::unbounded_channel();
-        let (watches, if_verifier, avoided, statements, notices) = Default::default();
+        let (watches, if_verifier, avoided, abridges, statements, notices) = Default::default();
         self.state().sessions[me] =
-            Some(Session { replies, watches, if_verifier, avoided, statements, notices });
+            Some(Session { replies, watches, if_verifier, avoided, abridges, statements, notices });
         let write = async {
             while let Some((due, reply)) = outbox.recv().await {
                 context.sleep_until(due).await;
@@ -218,7 +222,11 @@ impl State {
         if !is_ping
             && !matches!(
                 query,
-                Query::Ready | Query::ExplainPauses | Query::DivideShares | Query::ExplainReadiness
+                Query::Ready
+                    | Query::Abridge
+                    | Query::ExplainPauses
+                    | Query::DivideShares
+                    | Query::ExplainReadiness
             )
         {
             self.queries.push((me, query.clone()));
@@ -254,8 +262,8 @@ impl State {
                 self.say(me, Statement::Found(Reading { nonce, position, items }));
             }
             Query::List { nonce, page } => {
-                // One notice for each accepted request.
-                let count = if is_stale { 0 } else { self.accepted.len() as u8 };
+                let count = self.notices.unwrap_or(self.accepted.len() as u8);
+                let count = if is_stale { 0 } else { count };
                 let notice = |it| RestoreNotice { id: NoticeId([it; 16]), mac: NoticeMac([it; 8]) };
                 let reading = Reading { nonce, position, items: (0..count).map(notice).collect() };
                 self.say(me, Statement::Listed(Listing { page, count: count.into(), reading }));
@@ -271,6 +279,7 @@ impl State {
                 self.notify(me, Notice::NoSuchDeposit(id));
             }
             Query::AttestDeposit(_) => self.say(me, Statement::Deposited(DEPOSIT)),
+            Query::Abridge => self.sessions[me].iter_mut().for_each(|it| it.abridges = true),
             Query::Accuse(_)
             | Query::Show(_)
             | Query::ExplainPauses
@@ -436,7 +445,11 @@ impl State {
         let sign = |statements: &[Statement]| {
             let identity = &DEALT.guardians[me].identity;
             let open = Bulletin::sign(identity, FEDERATION.id(), header, statements.to_vec());
-            Reply::Bulletin(open.into_bulletin())
+            let mut bulletin = open.into_bulletin();
+            if session.abridges {
+                bulletin.abridge();
+            }
+            Reply::Bulletin(bulletin)
         };
         let notices = session.notices.chunks(1_024).map(|notices| Reply::Notices(notices.to_vec()));
         if conduct != Conduct::Mute {

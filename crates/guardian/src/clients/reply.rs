@@ -11,8 +11,8 @@ use std::{
 use commonware_runtime::SinkOf;
 use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
-    Acceptance, Notice, Reply, RequestId, ShareForm, Statement, Topic, encode,
-    limits::BULLETIN_STATEMENTS_MAX,
+    Acceptance, Bulletin, Notice, Reply, RequestId, ShareForm, Statement, Topic, encode,
+    limits::BULLETIN_STATEMENTS_MAX, price::repeated,
 };
 use harbormint_steps::{self as steps, Step};
 use harbormint_transport::{Permit, fair::Rewarded, price, session::Sender};
@@ -47,6 +47,7 @@ struct Shared {
     /// Whether the client knows [`Notice::Paused`].
     knows_pauses: AtomicBool,
     divides_shares: AtomicBool,
+    abridges: AtomicBool,
     /// See [`Query::Avoid`](harbormint_protocol::Query::Avoid).
     avoided: AtomicU32,
 }
@@ -77,6 +78,7 @@ impl Outbox {
             knows_only_signs,
             knows_pauses,
             divides_shares,
+            abridges: AtomicBool::new(false),
             avoided: AtomicU32::new(0),
         });
         (Self(shared.clone()), Replies(shared))
@@ -120,6 +122,10 @@ impl Outbox {
 
     pub fn divide_shares(&self) {
         self.0.divides_shares.store(true, Relaxed);
+    }
+
+    pub fn abridge(&self) {
+        self.0.abridges.store(true, Relaxed);
     }
 
     pub fn avoid(&self, guardians: u32) {
@@ -194,7 +200,8 @@ pub(crate) async fn write<E: Runtime>(
 ) {
     loop {
         let take = |queue: &mut Queue| queue.take(&replies.0.resources);
-        let Some((statements, notices, bytes)) = replies.0.queue.lock().as_mut().map(take) else {
+        let Some((mut statements, notices, bytes)) = replies.0.queue.lock().as_mut().map(take)
+        else {
             return;
         };
         if statements.is_empty() && notices.is_empty() {
@@ -204,7 +211,10 @@ pub(crate) async fn write<E: Runtime>(
         let place = replies.0.resources.hold(bytes + overhead(&statements));
         replies.0.drained.notify_waiters();
         // Beforehand: a reply can be many times its question, and an overdraft would hold up others.
-        drop(replies.0.resources.frames.pay(price::MESSAGE + price::bytes(bytes)).await);
+        let abridges = replies.0.abridges.load(Relaxed);
+        let left_out = if abridges { Bulletin::repeated_bytes(&mut statements) } else { 0 };
+        let price = price::MESSAGE + price::bytes(bytes - left_out) + repeated(left_out);
+        drop(replies.0.resources.frames.pay(price).await);
 
         let accepted = statements.iter().filter_map(|it| match it {
             Statement::Accepted(acceptance) => Some(acceptance.id),
@@ -213,8 +223,9 @@ pub(crate) async fn write<E: Runtime>(
         steps::requests(Step::Sent, accepted);
         let (since, queued) = (context.current(), metrics.enqueue(Stage::Reply));
         let frames: Vec<_> = metrics.charge(Stage::Reply, || {
-            let bulletin =
+            let mut bulletin =
                 (!statements.is_empty()).then(|| seat.attest(monitor.mark(), statements));
+            bulletin.iter_mut().filter(|_| abridges).for_each(Bulletin::abridge);
             let notices = (!notices.is_empty()).then_some(Reply::Notices(notices));
             bulletin.map(Reply::Bulletin).iter().chain(&notices).map(encode).collect()
         });

@@ -131,7 +131,7 @@ pub(crate) async fn run<E: Runtime>(
                 answers.into_iter().for_each(|it| outbox.state(it));
             }
             Job::Question(keyed, _) => intake::answer_from_disk(intake, session, keyed).await,
-            Job::Read(read, _) => read::answer_from_disk(&intake.ledger, outbox, read).await,
+            Job::Read(read, _) => read::answer_from_disk(intake, outbox, read).await,
         }
     };
     jobs.for_each(outbox, each).await;

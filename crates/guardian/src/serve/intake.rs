@@ -11,7 +11,7 @@ use harbormint_protocol::{
 use harbormint_transport::fair::Rewarded;
 use harbormint_worker::pieces;
 
-use super::{admit::Admission, background::Job, session::Session};
+use super::{admit::Admission, background::Job, notice_pages::NoticePages, session::Session};
 use crate::{
     Runtime,
     metrics::{Metrics, Stage},
@@ -24,6 +24,7 @@ pub(crate) struct Intake<E: Runtime> {
     pub context: E,
     pub federation: Arc<Federation>,
     pub ledger: Arc<Ledger<E>>,
+    pub notice_pages: NoticePages,
     pub watches: Arc<Mutex<Watches>>,
     /// The positions of the accepted requests whose weight a session has had.
     pub rewarded: Arc<Rewarded>,

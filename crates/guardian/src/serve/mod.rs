@@ -8,7 +8,7 @@ pub(crate) mod background;
 pub(crate) mod connection_slot;
 mod deposits;
 pub(crate) mod intake;
+pub(crate) mod notice_pages;
 pub(crate) mod read;
-
 pub(crate) mod session;
 pub(crate) mod workers;

@@ -9,8 +9,8 @@ use harbormint_protocol::{
     Tag, Topic, limits::READ_ITEMS_MAX,
 };
 
-use super::{background::Job, session::Session};
-use crate::{Runtime, clients::reply::Outbox, state::Ledger};
+use super::{background::Job, intake::Intake, session::Session};
+use crate::{Runtime, clients::reply::Outbox};
 
 /// See [`Query`](harbormint_protocol::Query).
 pub(crate) enum Read {
@@ -24,16 +24,26 @@ pub(crate) enum Read {
 type Extract = (Position, RestoreNotices);
 
 /// Answers at once if memory is enough.
-pub(crate) async fn answer<E: Runtime>(ledger: &Ledger<E>, session: &Session, read: Read) {
+pub(crate) async fn answer<E: Runtime>(intake: &Intake<E>, session: &Session, read: Read) {
     let outbox = &session.outbox;
     outbox.room().await;
     if read.len() > READ_ITEMS_MAX {
         return outbox.notify(Notice::Unreadable(Rejection::TooManyItems));
     }
+    if let Read::List(nonce, page) = read {
+        let (position, count) = {
+            let books = &intake.ledger.read().await.books;
+            (books.mark().position, books.restore_notices().count())
+        };
+        if let Some(items) = intake.notice_pages.get(page, count) {
+            let reading = Reading { nonce, position, items };
+            return outbox.state(vec![Statement::Listed(Listing { page, count, reading })]);
+        }
+    }
     let keys = read.keys();
-    let glance = ledger.glance(&keys, |books| read.extract(books)).await;
+    let glance = intake.ledger.glance(&keys, |books| read.extract(books)).await;
     match glance.pages(keys) {
-        0 => outbox.state(vec![read.statement(&glance.read_set, glance.books)]),
+        0 => state(intake, outbox, read.statement(&glance.read_set, glance.books)),
         pages => {
             let topic = read.topic();
             if !session.jobs.offer(Job::Read(read, pages)) {
@@ -44,11 +54,18 @@ pub(crate) async fn answer<E: Runtime>(ledger: &Ledger<E>, session: &Session, re
 }
 
 /// There is no answer from a damaged segment. The other guardians will give one.
-pub(crate) async fn answer_from_disk<E: Runtime>(ledger: &Ledger<E>, outbox: &Outbox, read: Read) {
-    let looked_up = ledger.read_set_with(read.keys(), |books| read.extract(books)).await;
+pub(crate) async fn answer_from_disk<E: Runtime>(intake: &Intake<E>, outbox: &Outbox, read: Read) {
+    let looked_up = intake.ledger.read_set_with(read.keys(), |books| read.extract(books)).await;
     if let Ok((read_set, extract)) = looked_up {
-        outbox.state(vec![read.statement(&read_set, extract)]);
+        state(intake, outbox, read.statement(&read_set, extract));
     }
+}
+
+fn state<E: Runtime>(intake: &Intake<E>, outbox: &Outbox, statement: Statement) {
+    if let Statement::Listed(Listing { page, reading, .. }) = &statement {
+        intake.notice_pages.keep(*page, &reading.items);
+    }
+    outbox.state(vec![statement]);
 }
 
 impl Read {

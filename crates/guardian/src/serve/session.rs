@@ -331,16 +331,16 @@ async fn dispatch<E: Runtime>(server: &Server<E>, session: &Session, queries: Ve
             }
             Query::Collect(summary) => questions.push(Question::Collect(summary)),
             Query::Check { nonce, serials } => {
-                read::answer(&server.intake.ledger, session, Read::Check(nonce, serials)).await
+                read::answer(&server.intake, session, Read::Check(nonce, serials)).await
             }
             Query::Find { nonce, tags } => {
-                read::answer(&server.intake.ledger, session, Read::Find(nonce, tags)).await
+                read::answer(&server.intake, session, Read::Find(nonce, tags)).await
             }
             Query::Recall { nonce, tags } => {
-                read::answer(&server.intake.ledger, session, Read::Recall(nonce, tags)).await
+                read::answer(&server.intake, session, Read::Recall(nonce, tags)).await
             }
             Query::List { nonce, page } => {
-                read::answer(&server.intake.ledger, session, Read::List(nonce, page)).await
+                read::answer(&server.intake, session, Read::List(nonce, page)).await
             }
             Query::AttestDeposit(transfer) => {
                 if !session.deposits.offer((transfer, server.context.current())) {
@@ -362,6 +362,7 @@ async fn dispatch<E: Runtime>(server: &Server<E>, session: &Session, queries: Ve
             Query::ExplainReadiness => session.outbox.explain_readiness(),
             Query::ExplainPauses => session.outbox.explain_pauses(),
             Query::DivideShares => session.outbox.divide_shares(),
+            Query::Abridge => session.outbox.abridge(),
             Query::Avoid(guardians) => session.outbox.avoid(guardians),
             Query::Show(_) => {}
         }

@@ -17,6 +17,7 @@ mod leaders;
 mod leaver;
 mod leaving;
 mod member;
+mod notices;
 mod pairs;
 mod payouts;
 mod readiness;

@@ -151,7 +151,8 @@ impl Middleman {
 
     fn answering(&self, frame: Bytes) -> Option<Bytes> {
         let reply = (!self.gang.is_idle()).then(|| decode(&frame));
-        let Some(Ok(Reply::Bulletin(bulletin))) = reply else { return Some(frame) };
+        let Some(Ok(Reply::Bulletin(mut bulletin))) = reply else { return Some(frame) };
+        bulletin.unabridge()?;
         let Bulletin { mut header, mut statements, .. } = bulletin;
         self.gang.each(|attacker, cheat| attacker.answering(cheat, &mut header, &mut statements));
         self.sign(header, statements)

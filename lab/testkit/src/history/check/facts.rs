@@ -256,10 +256,11 @@ impl<'a> Reader<'a> {
     fn reply(&mut self, from: GuardianId, frame: &[u8]) {
         let bulletin = match decode(frame) {
             Ok(Reply::Notices(_)) => return,
-            Ok(Reply::Bulletin(bulletin)) => self
-                .rosters
-                .iter()
-                .find_map(|it| Some((it, bulletin.clone().open(&it.federation)?))),
+            Ok(Reply::Bulletin(mut bulletin)) => bulletin.unabridge().and_then(|_| {
+                self.rosters
+                    .iter()
+                    .find_map(|it| Some((it, bulletin.clone().open(&it.federation)?)))
+            }),
             Err(_) => None,
         };
         let Some((roster, bulletin)) = bulletin else {
