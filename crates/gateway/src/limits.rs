@@ -19,13 +19,20 @@ pub const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 /// connections' buffers get as much again.
 pub const HELD_BYTES_MAX: usize = 256 << 20;
 
-/// Each guardian's time that members may reserve for requests. Accepted ones give theirs back, so
-/// the burst need cover only those under way. It is for each core of the screen, and so for 2,000
-/// requests on two of the gateway's cores.
+/// Each guardian's time that members may reserve for requests, and as much for short reads. What
+/// turns out not to be needed comes back, so the burst need cover only those under way. It is for
+/// each core of the screen, and so for 2,000 requests on two of the gateway's cores.
 pub const REQUESTS_BUDGET: Size =
     Size { per_second: Duration::from_millis(250), burst: Duration::from_secs(2) };
 
-/// Each guardian's time that members may spend on each kind of question. The burst is a large restore.
+/// The serials or tags of a short read. Those that come with a payment have fewer.
+pub const SHORT_READ_ITEMS_MAX: usize = 32;
+
+/// A guardian pays for a gateway's requests and for its reads' frames from one allowance. Members
+/// pay so many times for the frames, so that reads leave the rest of it to requests.
+pub const FRAME_TIME_WEIGHT: u32 = 2;
+
+/// Each guardian's time that members may spend on each other kind of question. The burst is a large restore.
 pub const QUESTIONS_BUDGET: Size =
     Size { per_second: Duration::from_millis(500), burst: Duration::from_secs(2) };
 
@@ -33,8 +40,8 @@ pub const QUESTIONS_BUDGET: Size =
 /// for something that does not exist, which costs the guardians nothing.
 pub const QUESTION_WORK_MAX: Duration = Duration::from_millis(400);
 
-/// Questions of one kind that may wait for the guardians. The client has 4,096 slots, and is slow to
-/// free one whose caller has left.
+/// Questions of one kind that may wait for the guardians. The client has 4,096 slots or more for
+/// each, and is slow to free one whose caller has left.
 pub const QUESTIONS_WAITING_MAX: usize = 3_072;
 
 /// How long a call waits for its turn. It outlasts a leader's death.

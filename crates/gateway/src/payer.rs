@@ -3,19 +3,24 @@
 //! To a guardian, a gateway is one client, which can spend what its members' accepted requests have
 //! earned it. If a few members could spend all that on forgeries or reads, the rest would starve. So
 //! the gateway shares it out by the [same rule](harbormint_transport::fair) as a guardian does.
+//!
+//! A wallet's connection ends with its payment, and leaves its earnings unspent. So accepted requests
+//! also top up the budgets that all share, which thus grow with the load as the guardians' do.
 
 #[cfg(test)]
 mod crowds;
+mod reads;
 
 use std::{
     net::{IpAddr, SocketAddr},
     num::NonZeroUsize,
     pin::pin,
+    sync::Arc,
     time::Duration,
 };
 
-use harbormint_client::{Answer, Error, Runtime};
-use harbormint_protocol::{Request, price};
+use harbormint_client::{Answer, Error, Readings, Runtime};
+use harbormint_protocol::{Rejection, Request, limits::READ_ITEMS_MAX, price};
 use harbormint_transport::{
     Holder, Quota,
     fair::{Allowance, Budget, Payment, Reservation, Rewarded, Size},
@@ -24,17 +29,16 @@ use tokio::time::timeout;
 
 use crate::limits::{
     BUSY, HOLD, QUESTION_WORK_MAX, QUESTIONS_BUDGET, QUESTIONS_WAITING_MAX, REQUESTS_BUDGET,
-    SCREEN_TIME_PER_CORE,
+    SCREEN_TIME_PER_CORE, SHORT_READ_ITEMS_MAX,
 };
 
 /// What members may have the guardians do without having earned it.
-#[derive(Clone)]
 pub struct Budgets {
     /// The gateway's own cores, and not the guardians'.
     screen: Budget,
     requests: Budget,
     /// For each [`Kind`], with the room for those that stay unanswered.
-    questions: [(Budget, Quota); 3],
+    questions: [(Budget, Quota); 4],
 }
 
 /// The kinds of question. They bring nothing new to the ledger, and none holds up another.
@@ -45,6 +49,8 @@ pub enum Kind {
     /// For the reserve's word, which may be long in coming.
     Deposit,
     Other,
+    /// A page of restore notices, or a few serials or tags. Wallets ask these before each payment.
+    ShortRead,
 }
 
 /// One member's connection.
@@ -56,29 +62,35 @@ pub struct Payer {
     screen: Allowance,
     /// Apart, so that a flood of one kind holds up no other.
     requests: Allowance,
-    questions: [(Allowance, Quota); 3],
+    questions: [Allowance; 4],
+    budgets: Arc<Budgets>,
 }
 
 impl Budgets {
-    pub fn start(context: impl Runtime, screen_cores: NonZeroUsize) -> Self {
+    pub fn start(context: impl Runtime, screen_cores: NonZeroUsize) -> Arc<Self> {
         let per_second = SCREEN_TIME_PER_CORE * screen_cores.get() as u32;
         let requests =
             Size { burst: REQUESTS_BUDGET.burst * screen_cores.get() as u32, ..REQUESTS_BUDGET };
-        Self {
+        let questions = [
+            ("collects", QUESTIONS_BUDGET),
+            ("deposits", QUESTIONS_BUDGET),
+            ("questions", QUESTIONS_BUDGET),
+            ("reads", requests),
+        ];
+        Arc::new(Self {
             screen: Budget::start(context.child("screen"), Size { per_second, burst: per_second }),
             requests: Budget::start(context.child("requests"), requests),
-            questions: ["collects", "deposits", "questions"].map(|name| {
-                let budget = Budget::start(context.child(name), QUESTIONS_BUDGET);
-                (budget, Quota::new(QUESTIONS_WAITING_MAX))
+            questions: questions.map(|(name, size)| {
+                (Budget::start(context.child(name), size), Quota::new(QUESTIONS_WAITING_MAX))
             }),
-        }
+        })
     }
 
-    pub fn payer(&self, address: SocketAddr, http: &Allowance) -> Payer {
+    pub fn payer(self: &Arc<Self>, address: SocketAddr, http: &Allowance) -> Payer {
         let address = address.ip();
         let [screen, requests] = [&self.screen, &self.requests].map(|it| it.allowance(address));
-        let questions = self.questions.clone().map(|(it, room)| (it.allowance(address), room));
-        Payer { address, http: http.clone(), screen, requests, questions }
+        let questions = self.questions.each_ref().map(|(it, _)| it.allowance(address));
+        Payer { address, http: http.clone(), screen, requests, questions, budgets: self.clone() }
     }
 }
 
@@ -93,8 +105,53 @@ impl Payer {
         price: Duration,
         question: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        let (allowance, unanswered) = &self.questions[kind as usize];
-        let (payment, mut question) = (pay(allowance, price).await?, pin!(question));
+        let payment = pay(&self.questions[kind as usize], price).await?;
+        self.await_answer(kind, Some(payment), question).await
+    }
+
+    /// Pays for a read of so many serials or tags, and has it asked.
+    pub async fn look_up(
+        &self,
+        items: usize,
+        read: impl Future<Output = Result<Readings, Error>>,
+    ) -> Result<Readings, Error> {
+        let price = price_of_reading(items)?;
+        match items {
+            ..=SHORT_READ_ITEMS_MAX => self.short_read(price, read).await,
+            _ => self.ask(Kind::Other, price, read).await,
+        }
+    }
+
+    /// Reserves what a read may cost, has it asked, and gives back what the guardians did not need.
+    ///
+    /// Most take no disk, and so stand in no line. They do not count as running, or the round trip to
+    /// the guardians would limit their rate.
+    pub async fn short_read(
+        &self,
+        at_worst: Duration,
+        read: impl Future<Output = Result<Readings, Error>>,
+    ) -> Result<Readings, Error> {
+        let allowance = &self.questions[Kind::ShortRead as usize];
+        let mut reservation = pay(allowance, at_worst).await?.into_reservation();
+        let read = async {
+            let readings = read.await;
+            // The member is not to blame for an error.
+            drop(reservation.split_off(readings.as_ref().map_or(Duration::ZERO, reads::cost)));
+            reservation.refund();
+            readings
+        };
+        self.await_answer(Kind::ShortRead, None, read).await
+    }
+
+    /// A question that takes long ends its `payment`, and takes a place among the unanswered.
+    async fn await_answer<T>(
+        &self,
+        kind: Kind,
+        payment: Option<Payment>,
+        question: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let ((_, unanswered), mut question) =
+            (&self.budgets.questions[kind as usize], pin!(question));
         if let Ok(answer) = timeout(QUESTION_WORK_MAX, &mut question).await {
             return answer;
         }
@@ -144,8 +201,10 @@ impl Payer {
                 let reward = price::reward(request);
                 [&self.http, &self.screen, &self.requests]
                     .into_iter()
-                    .chain(self.questions.iter().map(|(allowance, _)| allowance))
+                    .chain(&self.questions)
                     .for_each(|it| it.earn(reward));
+                self.budgets.requests.top_up(reward);
+                self.budgets.questions[Kind::ShortRead as usize].0.top_up(reward);
                 // Earnings are a connection's, and a proxy keeps opening new ones.
                 self.http.add_weight();
             }
@@ -157,6 +216,12 @@ impl Payer {
         }
         answer
     }
+}
+
+/// A read of so many serials or tags, if each is on the disk.
+pub fn price_of_reading(items: usize) -> Result<Duration, Rejection> {
+    let price = || price::QUERY + price::PAGE * items as u32;
+    (items <= READ_ITEMS_MAX).then(price).ok_or(Rejection::TooManyItems)
 }
 
 /// What a request that comes to nothing costs each guardian, on average.
@@ -178,10 +243,7 @@ mod tests {
     use std::{
         cell::RefCell,
         future::{pending, ready},
-        sync::{
-            Arc,
-            atomic::{AtomicU64, Ordering::Relaxed},
-        },
+        sync::atomic::{AtomicU64, Ordering::Relaxed},
     };
 
     use commonware_runtime::{Runner, Supervisor, deterministic};
@@ -192,7 +254,7 @@ mod tests {
     };
     use harbormint_client::Issued;
     use harbormint_protocol::{
-        Acceptance, Inputs, KeysetId, Position, Receipt, Rejection, RequestId, Tag, Terms,
+        Acceptance, Inputs, KeysetId, Position, Receipt, RequestId, Tag, Terms,
     };
 
     use super::*;

@@ -1,10 +1,6 @@
 //! From HTTP to a [`Quorum`] and back.
 
-use std::{
-    io,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{io, sync::Arc, time::Instant};
 
 use axum::{
     Extension, Json, Router,
@@ -33,7 +29,7 @@ use harbormint_client::{
 };
 use harbormint_protocol::{
     GuardianId, Nonce, Rejection, Summary, decode, encode,
-    limits::{FRAME_BYTES_MAX, READ_ITEMS_MAX, REQUEST_BYTES_MAX},
+    limits::{FRAME_BYTES_MAX, REQUEST_BYTES_MAX},
     price,
 };
 use harbormint_transport::{
@@ -48,7 +44,7 @@ use crate::{
     amendments::CatchUp,
     backlog::Backlog,
     limits::{self, BODY_TIMEOUT},
-    payer::{Kind, Payer},
+    payer::{Kind, Payer, price_of_reading},
     rate::Limiter,
     screen::Screen,
 };
@@ -235,13 +231,11 @@ impl Desk {
             }
             Endpoint::Check => {
                 let (nonce, serials): (_, Vec<_>) = parse(body)?;
-                let price = price_of_reading(serials.len())?;
-                encoded(payer.ask(Kind::Other, price, quorum.check(nonce, serials)).await)
+                encoded(payer.look_up(serials.len(), quorum.check(nonce, serials)).await)
             }
             Endpoint::Find => {
                 let (nonce, tags): (_, Vec<_>) = parse(body)?;
-                let price = price_of_reading(tags.len())?;
-                encoded(payer.ask(Kind::Other, price, quorum.find(nonce, tags)).await)
+                encoded(payer.look_up(tags.len(), quorum.find(nonce, tags)).await)
             }
             Endpoint::Recall => {
                 let (nonce, tags): (_, Vec<_>) = parse(body)?;
@@ -250,7 +244,7 @@ impl Desk {
             }
             Endpoint::List => {
                 let (nonce, page) = parse(body)?;
-                encoded(payer.ask(Kind::Other, price::LIST, quorum.list(nonce, page)).await)
+                encoded(payer.short_read(price::LIST, quorum.list(nonce, page)).await)
             }
             Endpoint::AttestDeposit => {
                 let attest = quorum.attest_deposit(parse(body)?);
@@ -307,11 +301,6 @@ async fn read(body: Body, bytes_max: usize) -> Result<Vec<u8>, Error> {
         Ok(bytes)
     };
     timeout(BODY_TIMEOUT, read).await.map_err(|_| incomplete())?
-}
-
-fn price_of_reading(items: usize) -> Result<Duration, Rejection> {
-    let price = || price::QUERY + price::PAGE * items as u32;
-    (items <= READ_ITEMS_MAX).then(price).ok_or(Rejection::TooManyItems)
 }
 
 /// Takes the body, so that it is not kept while the call waits.
