@@ -30,7 +30,7 @@ pub const CROWD_CALLERS: usize = 8;
 /// Events that the event loop takes in before it looks at the clock and at its backlogs.
 pub const EVENTS_PER_TURN_MAX: usize = 256;
 
-/// With more than [`SWEEP_ALL_MAX`] requests, it pauses this long after a turn that was not full.
+/// With more than [`SWEEP_ALL_MAX`] requests and reads, it pauses this long after a turn that was not full.
 /// Otherwise each call would wake a thread of its own.
 pub const TURN_GAP: Duration = ms(1);
 
@@ -216,6 +216,10 @@ pub const CROSS_CHECK_DELAY: Duration = ms(200);
 
 /// How long after an answer the remaining guardians' statements are still looked at.
 pub const LINGER: Duration = ms(3_000);
+
+/// A read that begins among so many looks for a liar only if its answers differ, and waits for no
+/// late one. A lie that goes unproved thus is in no answer that a member gets, or agrees with the truth.
+pub const THOROUGH_POLLS_MAX: usize = 64;
 
 /// How long a liar's shares are used last. A repaired guardian must become useful again.
 pub const BAN_DURATION: Duration = ms(30_000);

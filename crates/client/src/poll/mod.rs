@@ -20,7 +20,8 @@ use self::{
 };
 use crate::{
     caller::{Caller, Timeouts},
-    evidence::Said,
+    evidence::{Said, receipts::Receipts},
+    limits::THOROUGH_POLLS_MAX,
     session::Sessions,
 };
 
@@ -44,10 +45,6 @@ impl Polls {
         self.polls.is_empty()
     }
 
-    pub fn contains(&self, key: &Digest) -> bool {
-        self.polls.contains_key(key)
-    }
-
     pub fn ask(
         &mut self,
         query: Query,
@@ -56,7 +53,8 @@ impl Polls {
         now: SystemTime,
     ) {
         let (key, n) = (key(&query), self.federation.n());
-        let poll = self.polls.entry(key).or_insert_with(|| Poll::new(query, n, now));
+        let is_thorough = self.len() < THOROUGH_POLLS_MAX;
+        let poll = self.polls.entry(key).or_insert_with(|| Poll::new(query, n, is_thorough, now));
         poll.add_caller(caller, &mut self.owed, now);
         self.follow_up(key, sessions, now);
     }
@@ -66,6 +64,7 @@ impl Polls {
         &mut self,
         key: Digest,
         said: Said,
+        receipts: &mut Receipts,
         sessions: &mut Sessions,
     ) -> Vec<(Proof, SystemTime)> {
         if let Statement::Deposited(deposit) = said.statement() {
@@ -73,7 +72,7 @@ impl Polls {
         }
         let Some(poll) = self.polls.get_mut(&key) else { return Vec::new() };
         let now = said.at;
-        let proofs = poll.hear(said, &self.federation);
+        let proofs = poll.hear(said, &self.federation, receipts);
         self.follow_up(key, sessions, now);
         proofs
     }

@@ -14,7 +14,7 @@ use crate::{
     Error,
     api::readings,
     caller::{Caller, Timeouts, dismiss, tell_all},
-    evidence::{Said, outvoted},
+    evidence::{Said, outvoted, receipts::Receipts},
     limits::{CROWD_CALLERS, RENEWAL_INTERVAL, REREAD_DELAY_MAX, REREAD_DELAY_MIN, since},
     session::Sessions,
     set::Set,
@@ -36,6 +36,10 @@ pub struct Poll {
     asked_at: SystemTime,
     reread_delay: Duration,
     answered_at: Option<SystemTime>,
+    /// Whether two answers have differed in what they say of the ledger.
+    is_disputed: bool,
+    /// See [`THOROUGH_POLLS_MAX`](crate::limits::THOROUGH_POLLS_MAX).
+    is_thorough: bool,
 }
 
 /// Names a question. A nonce alone would not do, since anyone can use another's.
@@ -69,8 +73,21 @@ pub fn key_of(statement: &Statement) -> Option<Digest> {
     Some(key(&query))
 }
 
+/// Whether two answers to one question differ in no more than their positions.
+fn are_alike(one: &Statement, other: &Statement) -> bool {
+    match (one, other) {
+        (Statement::Checked(a), Statement::Checked(b)) => a.items == b.items,
+        (Statement::Found(a), Statement::Found(b)) => a.items == b.items,
+        (Statement::Recalled(a), Statement::Recalled(b)) => a.items == b.items,
+        (Statement::Listed(a), Statement::Listed(b)) => {
+            a.count == b.count && a.reading.items == b.reading.items
+        }
+        _ => one == other,
+    }
+}
+
 impl Poll {
-    pub fn new(query: Query, n: usize, now: SystemTime) -> Self {
+    pub fn new(query: Query, n: usize, is_thorough: bool, now: SystemTime) -> Self {
         Self {
             query,
             callers: Vec::new(),
@@ -82,6 +99,8 @@ impl Poll {
             asked_at: now,
             reread_delay: REREAD_DELAY_MIN,
             answered_at: None,
+            is_disputed: false,
+            is_thorough,
         }
     }
 
@@ -98,7 +117,7 @@ impl Poll {
         if self.is_answered() {
             self.answers.fill(None);
             (self.paused_by, self.reread_delay) = (Set::default(), REREAD_DELAY_MIN);
-            self.answered_at = None;
+            (self.answered_at, self.is_disputed) = (None, false);
         }
         self.latecomers.push(caller);
         if self.callers.is_empty() {
@@ -127,7 +146,8 @@ impl Poll {
         let heard: Set = self.said().map(Said::guardian).chain(self.denied_by.iter()).collect();
         if let Some(at) = self.answered_at {
             // The last to answer may be the liar.
-            return !connected.without(heard).is_empty() && since(at, now) < timeouts.linger;
+            let is_awaited = self.is_thorough && !connected.without(heard).is_empty();
+            return is_awaited && since(at, now) < timeouts.linger;
         }
         for callers in [&mut self.callers, &mut self.latecomers] {
             dismiss(callers, |caller| timeouts.lost_hope(caller, sessions, now), |caller| caller);
@@ -161,13 +181,30 @@ impl Poll {
         self.asked.remove(guardian);
     }
 
-    /// Takes an answer. Returns the proofs against those who are now outvoted, each with the time of its lie.
-    pub fn hear(&mut self, said: Said, federation: &Federation) -> Vec<(Proof, SystemTime)> {
+    /// Takes an answer. Returns the proofs against those that `receipts` or the others now refute,
+    /// each with the time of its lie.
+    pub fn hear(
+        &mut self,
+        said: Said,
+        federation: &Federation,
+        receipts: &mut Receipts,
+    ) -> Vec<(Proof, SystemTime)> {
         let (guardian, now) = (said.guardian(), said.at);
+        let was_examined = self.is_thorough || self.is_disputed;
+        self.is_disputed = self.is_disputed
+            || self.said().next().is_some_and(|it| !are_alike(it.statement(), said.statement()));
         self.denied_by.remove(guardian);
         self.answers[guardian.index()] = Some(said);
-        let proofs = outvoted(guardian, &Vec::from_iter(self.said()), federation.f());
+
+        let mut proofs = Vec::new();
+        if self.is_thorough || self.is_disputed {
+            let unexamined = self.said().filter(|it| !was_examined || it.guardian() == guardian);
+            proofs
+                .extend(unexamined.filter_map(|it| Some((receipts.refute(&it.attested)?, it.at))));
+            proofs.extend(outvoted(guardian, &Vec::from_iter(self.said()), federation.f()));
+        }
         if !self.is_answered()
+            && self.said().count() >= federation.t()
             && let Some(answers) = self.settled(guardian, federation)
         {
             self.answer(Ok(answers), now);
@@ -207,7 +244,14 @@ impl Poll {
     }
 
     /// The answers that settle the question, if the one by `latest` has brought that about.
-    fn settled(&self, latest: GuardianId, federation: &Federation) -> Option<Vec<Attested>> {
+    ///
+    /// There are t at least. Unless the poll is thorough, it keeps no copies of those that are all alike.
+    fn settled(&mut self, latest: GuardianId, federation: &Federation) -> Option<Vec<Attested>> {
+        if !self.is_disputed && !self.is_thorough {
+            return Some(
+                self.answers.iter_mut().filter_map(|it| Some(it.take()?.attested)).collect(),
+            );
+        }
         let statements = self.said().map(Said::statement);
         let mut answers: Vec<_> = self.said().collect();
         match &self.query {

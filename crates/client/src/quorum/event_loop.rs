@@ -213,7 +213,7 @@ impl<E: Runtime> EventLoop<E> {
                 // No sweep is coming, and the gauges would keep their last values.
                 self.sweep();
                 tell_all(std::mem::take(&mut self.finishers), Ok(()));
-            } else if !was_full && self.requests.len() > SWEEP_ALL_MAX {
+            } else if !was_full && self.requests.len() + self.polls.len() > SWEEP_ALL_MAX {
                 self.runtime.sleep(TURN_GAP).await;
             }
         }
@@ -337,12 +337,9 @@ impl<E: Runtime> EventLoop<E> {
                 self.prove(proof);
             } else if let Some(key) = poll::key_of(said.statement()) {
                 self.sessions.measured(said.guardian(), said.statement(), at);
-                if self.polls.contains(&key) {
-                    let refuted = self.requests.shared.receipts.refute(&said.attested);
-                    self.prove(refuted.map(|proof| (proof, at)));
-                }
-                let outvoted = self.polls.hear(key, said, &mut self.sessions);
-                self.prove(outvoted);
+                let receipts = &mut self.requests.shared.receipts;
+                let proofs = self.polls.hear(key, said, receipts, &mut self.sessions);
+                self.prove(proofs);
             }
         }
     }

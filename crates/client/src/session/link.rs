@@ -12,7 +12,7 @@ use commonware_runtime::{Sink, Stream};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
     Attested, Federation, GuardianId, Nonce, Notice, Query, Reply, decode, encode,
-    limits::FRAME_BYTES_MAX,
+    limits::FRAME_BYTES_MAX, price::repeated,
 };
 use harbormint_transport::{
     fair::{Allowance, Budget},
@@ -272,11 +272,12 @@ impl Link {
                 () = silence => return Err(End::Silent),
             };
             self.show(Direction::Received, &frame);
-            let (mut reply, mut len) = (decode(&frame).map_err(|_| End::Garbled)?, frame.len());
+            let mut reply = decode(&frame).map_err(|_| End::Garbled)?;
+            let mut price = price::reply(&reply, frame.len());
             if let Reply::Bulletin(bulletin) = &mut reply {
-                len += bulletin.unabridge().ok_or(End::Garbled)?;
+                price += repeated(bulletin.unabridge().ok_or(End::Garbled)?);
             }
-            drop(allowance.pay(price::reply(&reply, len)).await);
+            drop(allowance.pay(price).await);
             self.report(match reply {
                 Reply::Notices(notices) => {
                     if let Some(said) = notices

@@ -1,9 +1,9 @@
 //! Many callers, or many others at the guardians, hold nobody up.
 
 use commonware_macros::select;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use harbormint_client::{Answer, Mint, Route};
-use harbormint_protocol::{Nonce, Notice, Rejection, Serial, TransferId};
+use harbormint_protocol::{Nonce, Notice, Rejection, Serial, TransferId, hash};
 
 use crate::{
     Scene,
@@ -67,6 +67,31 @@ fn a_watch_that_finds_no_place_is_soon_asked_again() {
         (0..7).for_each(|guardian| scene.fakes.set(guardian, Conduct::KeepsNoWatch));
         let took = scene.reissue(0, Route::Any).await;
         assert!(took < ms(1_000), "{took:?}");
+    });
+}
+
+/// Has a crowd ask whether the first request's note is spent. All must hear that it is.
+async fn crowd_checks(scene: &Scene) {
+    let serials = [request(0).inputs.notes()[0].serial];
+    let check = async |number: u64| {
+        let nonce = Nonce(hash("nonce", &number).0);
+        let readings = scene.quorum.check(nonce, serials.to_vec()).await.unwrap();
+        assert_eq!(readings.spent(&FEDERATION, nonce, &serials), Some(vec![true]));
+    };
+    join_all((0..CROWD).map(check)).await;
+}
+
+#[test]
+fn among_many_reads_the_liars_who_answer_first_hide_nothing_and_are_named() {
+    simulate(async |scene| {
+        scene.reissue(0, Route::Any).await;
+        scene.fakes.state().delay = [1, 40, 40, 40, 40, 40, 2].map(ms);
+        [0, 6].into_iter().for_each(|guardian| scene.fakes.set(guardian, Conduct::StaleReads));
+        // These come first, and are the only thorough ones.
+        let unspent = |it| scene.quorum.check(Nonce([it; 32]), vec![Serial([0; 32])]);
+        join(join_all((0..=u8::MAX).map(unspent)), crowd_checks(scene)).await;
+        let named = [(0, "false_absence"), (0, "outvoted"), (6, "false_absence"), (6, "outvoted")];
+        assert_eq!(scene.convicted(), named);
     });
 }
 
