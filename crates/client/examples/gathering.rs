@@ -108,16 +108,17 @@ async fn measure<E: Runtime>(
         of(ClockId::ProcessCPUTime) - scripted
     };
 
+    let context = Arc::new(context);
     let (began, cpu_before, mut members) = (context.current(), cpu().await, Vec::new());
     for (turn, request) in (0..).zip(requests) {
         let due = began + Duration::from_secs(1) * turn / rate;
         if context.current() < due {
             context.sleep_until(due).await;
         }
-        let (quorum, request) = (quorum.clone(), request.clone());
+        let (quorum, request, clock) = (quorum.clone(), request.clone(), context.clone());
         members.push(tokio::spawn(async move {
             let answers = visit(&quorum, &request, notices.is_some()).await;
-            (answers, due.elapsed().unwrap().as_millis(), request)
+            (answers, clock.current().duration_since(due).unwrap().as_millis(), request)
         }));
     }
     let mut served = Vec::new();
