@@ -30,7 +30,7 @@ That is a price of 185 µs, and of 365 µs for a page that is nearly full. A ret
 | **Reserve the worst price, and refund by the answers.** | Chosen. What is absent took no page. The median of t answers counts, which cheats cannot move. |
 | **Top up the shared budgets with what accepted requests earn.** | Chosen. It is the guardians' own rule, so the gateway passes on what it has been given, and no rate is a cap for wallets that pay. |
 | One pool of earnings that members spend without a queue. | A flood would empty it first. The budget has a fair queue. |
-| **Guardians keep the newest 1,024 pages.** | Chosen. The list only grows, so a page of the right length is current. |
+| **Guardians keep the newest 1,024 pages.** | Chosen. The list only grows, so only what is new needs a look-up. At first a page that had grown was read again whole, and 196 of 200 wallets then went to the disk together. |
 | **A page travels once in a bulletin.** | Chosen. Each statement is still hashed and signed whole, so members get the same bytes. |
 
 A short read does not count as work under way, since the round trip would then limit the rate. Reads of over 32 items still do, and are priced as before: they are what fills a guardian's line for the disk.

@@ -1,6 +1,6 @@
 //! The newest pages of restore notices, in memory. Every wallet reads them before it pays.
 //!
-//! The list only grows, so a page with the right number of notices is never out of date.
+//! The list only grows, so what was on a page stays there, and only the rest needs a look-up.
 
 use std::collections::BTreeMap;
 
@@ -12,13 +12,9 @@ use harbormint_protocol::{NoticePage, RestoreNotice, price::NOTICE_PAGES_KEPT};
 pub(crate) struct NoticePages(Mutex<BTreeMap<u32, Vec<RestoreNotice>>>);
 
 impl NoticePages {
-    /// What is on `page` when the list has `count` notices, if that is known.
-    pub fn get(&self, page: NoticePage, count: u64) -> Option<Vec<RestoreNotice>> {
-        let places = page.range();
-        match places.end.min(count).saturating_sub(places.start) as usize {
-            0 => Some(Vec::new()),
-            len => Some(self.0.lock().get(&page.0)?.get(..len)?.to_vec()),
-        }
+    /// The first notices on `page`. It may have more by now.
+    pub fn get(&self, page: NoticePage) -> Vec<RestoreNotice> {
+        self.0.lock().get(&page.0).cloned().unwrap_or_default()
     }
 
     /// Takes all that was on `page` at some time.
@@ -46,15 +42,11 @@ mod tests {
     }
 
     #[test]
-    fn a_page_that_has_grown_since_it_was_kept_is_not_known() {
+    fn a_slow_reading_does_not_shorten_a_page() {
         let (pages, page) = (NoticePages::default(), NoticePage(1));
         pages.keep(page, &notices(5));
         pages.keep(page, &notices(3));
-        let known = [0, 256, 259, 261, 262, 9_999].map(|count| pages.get(page, count));
-        assert_eq!(
-            known,
-            [Some(0), Some(0), Some(3), Some(5), None, None].map(|it| it.map(notices))
-        );
+        assert_eq!([pages.get(page), pages.get(NoticePage(0))], [notices(5), notices(0)]);
     }
 
     #[test]

@@ -3,10 +3,12 @@
 //! Promise 3: a read sees all that this guardian has ever attested, because statements are made
 //! from the same state, and a restarted guardian serves no session until it is past them.
 
+use std::{mem, ops::Range};
+
 use harbormint_ledger::{Books, ReadSet, RestoreNotices};
 use harbormint_protocol::{
-    LedgerKey, Listing, Nonce, Notice, NoticePage, Position, Reading, Rejection, Serial, Statement,
-    Tag, Topic, limits::READ_ITEMS_MAX,
+    LedgerKey, Listing, Nonce, Notice, NoticePage, Position, Reading, Rejection, RestoreNotice,
+    Serial, Statement, Tag, Topic, limits::READ_ITEMS_MAX,
 };
 
 use super::{background::Job, intake::Intake, session::Session};
@@ -16,7 +18,8 @@ use crate::{Runtime, clients::reply::Outbox};
 pub(crate) enum Read {
     Check(Nonce, Vec<Serial>),
     Find(Nonce, Vec<Tag>),
-    List(Nonce, NoticePage),
+    /// With those first notices of the page that need no look-up.
+    List(Nonce, NoticePage, Vec<RestoreNotice>),
     Recall(Nonce, Vec<Tag>),
 }
 
@@ -24,20 +27,22 @@ pub(crate) enum Read {
 type Extract = (Position, RestoreNotices);
 
 /// Answers at once if memory is enough.
-pub(crate) async fn answer<E: Runtime>(intake: &Intake<E>, session: &Session, read: Read) {
+pub(crate) async fn answer<E: Runtime>(intake: &Intake<E>, session: &Session, mut read: Read) {
     let outbox = &session.outbox;
     outbox.room().await;
     if read.len() > READ_ITEMS_MAX {
         return outbox.notify(Notice::Unreadable(Rejection::TooManyItems));
     }
-    if let Read::List(nonce, page) = read {
+    if let Read::List(nonce, page, known) = &mut read {
+        // Before the books are read, so that none of these is newer than they are.
+        *known = intake.notice_pages.get(*page);
         let (position, count) = {
             let books = &intake.ledger.read().await.books;
             (books.mark().position, books.restore_notices().count())
         };
-        if let Some(items) = intake.notice_pages.get(page, count) {
-            let reading = Reading { nonce, position, items };
-            return outbox.state(vec![Statement::Listed(Listing { page, count, reading })]);
+        if unknown(*page, known, count).is_empty() {
+            let reading = Reading { nonce: *nonce, position, items: mem::take(known) };
+            return outbox.state(vec![Statement::Listed(Listing { page: *page, count, reading })]);
         }
     }
     let keys = read.keys();
@@ -68,16 +73,25 @@ fn state<E: Runtime>(intake: &Intake<E>, outbox: &Outbox, statement: Statement) 
     outbox.state(vec![statement]);
 }
 
+/// The places of `page` that come after the `known` notices, in a list of `count`.
+fn unknown(page: NoticePage, known: &[RestoreNotice], count: u64) -> Range<u64> {
+    let places = page.range();
+    count.min(places.start + known.len() as u64)..count.min(places.end)
+}
+
 impl Read {
     /// What it takes in memory.
     pub fn bytes(&self) -> usize {
-        self.len() * size_of::<Serial>()
+        match self {
+            Self::List(.., known) => size_of_val(&known[..]),
+            _ => self.len() * size_of::<Serial>(),
+        }
     }
 
     fn topic(&self) -> Topic {
         let (Self::Check(nonce, _)
         | Self::Find(nonce, _)
-        | Self::List(nonce, _)
+        | Self::List(nonce, ..)
         | Self::Recall(nonce, _)) = self;
         Topic::Read(*nonce)
     }
@@ -96,7 +110,7 @@ impl Read {
             Self::Find(_, tags) | Self::Recall(_, tags) => {
                 tags.iter().map(Tag::ledger_key).collect()
             }
-            Self::List(_, page) => RestoreNotices::keys(page.range()),
+            Self::List(_, page, known) => RestoreNotices::keys(unknown(*page, known, u64::MAX)),
         }
     }
 
@@ -107,13 +121,10 @@ impl Read {
 
     fn statement(self, read_set: &ReadSet, (position, notices): Extract) -> Statement {
         match self {
-            Self::List(nonce, page) => {
-                let (places, count) = (page.range(), notices.count());
-                let items = match places.start < count {
-                    true => notices.read(read_set, places.start..places.end.min(count)),
-                    false => Some(Vec::new()),
-                };
-                let items = items.expect("the store holds every group that the books count");
+            Self::List(nonce, page, mut items) => {
+                let count = notices.count();
+                let rest = notices.read(read_set, unknown(page, &items, count));
+                items.extend(rest.expect("the store holds every group that the books count"));
                 Statement::Listed(Listing {
                     page,
                     count,

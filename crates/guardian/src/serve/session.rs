@@ -340,7 +340,7 @@ async fn dispatch<E: Runtime>(server: &Server<E>, session: &Session, queries: Ve
                 read::answer(&server.intake, session, Read::Recall(nonce, tags)).await
             }
             Query::List { nonce, page } => {
-                read::answer(&server.intake, session, Read::List(nonce, page)).await
+                read::answer(&server.intake, session, Read::List(nonce, page, Vec::new())).await
             }
             Query::AttestDeposit(transfer) => {
                 if !session.deposits.offer((transfer, server.context.current())) {

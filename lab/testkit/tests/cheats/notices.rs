@@ -44,9 +44,11 @@ fn wallets_share_one_reading_of_a_page_and_each_sees_the_notice_that_was_just_fi
                 .fetch_add(if direction == Direction::Received { frame.len() } else { 0 }, Relaxed);
         }));
         let gateway = Quorum::start(world.stranger().await, config);
+        gateway.wait_connected(4).await.unwrap();
+        world.wait_until_level().await;
+        assert_eq!(read(world, &gateway).await, filed);
         for _ in 0..2 {
             filed.push(restore(world).await);
-            assert_eq!(read(world, &gateway).await, filed);
             world.sleep(Duration::from_secs(2)).await;
 
             let page_reads = || world.metric_max("page_reads_total");
