@@ -224,6 +224,10 @@ pub const THOROUGH_POLLS_MAX: usize = 64;
 /// How long a liar's shares are used last. A repaired guardian must become useful again.
 pub const BAN_DURATION: Duration = ms(30_000);
 
+/// In this last part of a ban, its shares are cross-checked again. One that still lies is thus
+/// banned anew before any request has counted on it.
+pub const PROBATION: Duration = ms(5_000);
+
 /// Signed heads kept of each guardian.
 pub const HEADS_MAX: usize = 128;
 

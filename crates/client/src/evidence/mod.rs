@@ -11,7 +11,12 @@ use harbormint_protocol::{Attested, Federation, GuardianId, Proof, Query, Reques
 use tokio::sync::watch;
 use tracing::warn;
 
-use crate::{Conviction, limits::BAN_DURATION, session::Sessions, set::Set};
+use crate::{
+    Conviction,
+    limits::{BAN_DURATION, PROBATION},
+    session::Sessions,
+    set::Set,
+};
 
 /// A statement whose signature is good, and when it arrived.
 #[derive(Clone)]
@@ -88,7 +93,7 @@ impl Evidence {
     ) {
         self.forget_leavers();
         let suspect = proof.lie().attestation.guardian();
-        if self.banned(now).contains(suspect) && self.has_like(&proof) {
+        if self.ignored(now).contains(suspect) && self.has_like(&proof) {
             return;
         }
         // Promise 7: we hold our own proofs to the test that everyone else will.
@@ -131,6 +136,11 @@ impl Evidence {
 
     pub fn ban(&mut self, guardian: GuardianId, now: SystemTime) {
         self.banned_until[guardian.index()] = now + BAN_DURATION;
+    }
+
+    /// Those of the banned whose [`PROBATION`] has not begun.
+    pub fn ignored(&self, now: SystemTime) -> Set {
+        self.banned(now + PROBATION)
     }
 
     pub fn banned(&self, now: SystemTime) -> Set {

@@ -247,11 +247,11 @@ impl<E: Runtime> EventLoop<E> {
 
             Call::Submit { id, summary, request, route, caller } => {
                 let submission = Submission::new(request, route, caller, self.hold, self.now);
-                self.requests.open(id, summary, self.evidence.banned(self.now), self.now);
+                self.requests.open(id, summary, self.now);
                 self.update(id, |pending, _| pending.add_submission(submission));
             }
             Call::Collect { id, summary, caller } => {
-                self.requests.open(id, summary, self.evidence.banned(self.now), self.now);
+                self.requests.open(id, summary, self.now);
                 self.update(id, |pending, _| pending.add_collector(caller));
             }
             Call::Poll { query, caller } => {
@@ -482,8 +482,9 @@ impl<E: Runtime> EventLoop<E> {
             });
         }
         while let Some(batch) = self.requests.shared.backlogs.cross_checks.take(now) {
+            let ignored = self.evidence.ignored(now);
             self.work(move |federation, _| {
-                Event::CrossChecked(shares::cross_check(federation, &batch, banned))
+                Event::CrossChecked(shares::cross_check(federation, &batch, ignored))
             });
         }
         while let Some(batch) = self.requests.shared.backlogs.doubts.take(now) {

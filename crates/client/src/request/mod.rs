@@ -54,13 +54,13 @@ impl Requests {
 
     /// Makes sure that there is an unanswered request for a caller to join. An answer is never
     /// reused: guardians are asked anew.
-    pub fn open(&mut self, id: RequestId, summary: Summary, banned: Set, now: SystemTime) {
+    pub fn open(&mut self, id: RequestId, summary: Summary, now: SystemTime) {
         if self.slots.get(&id).is_none_or(|slot| slot.is_answered) {
             let Shared { federation, signers, .. } = &mut self.shared;
             let pending = Box::new(PendingRequest::new(id, summary, federation.n(), signers, now));
             let fresh = Slot { pending, due: AT_ONCE, is_answered: false };
             if let Some(mut answered) = self.slots.insert(id, fresh) {
-                answered.pending.cross_check(&mut self.shared, banned, now);
+                answered.pending.cross_check(&mut self.shared, now);
             }
         }
     }

@@ -145,7 +145,7 @@ impl PendingRequest {
     ) -> bool {
         self.note_lateness(&mut shared.signers, sessions.connected(), now);
         if let Stage::Answered(at) = self.stage {
-            return self.linger(at, shared, sessions.connected(), banned, now);
+            return self.linger(at, shared, sessions.connected(), now);
         }
         for (guardian, notice) in mem::take(&mut self.unread) {
             self.heed(guardian, notice, shared, now);
@@ -387,8 +387,8 @@ impl PendingRequest {
     }
 
     /// Has the shares checked against each other, if any are new.
-    pub fn cross_check(&mut self, shared: &mut Shared, banned: Set, now: SystemTime) {
-        let spare = self.tally.offered_by.without(banned).len() > shared.federation.t();
+    pub fn cross_check(&mut self, shared: &mut Shared, now: SystemTime) {
+        let spare = self.tally.offered_by.len() > shared.federation.t();
         let is_accepted = matches!(self.tally.outcome, Some(Outcome::Accepted(_)));
         if self.unchecked_since.take().is_some()
             && spare
@@ -525,13 +525,12 @@ impl PendingRequest {
         answered_at: SystemTime,
         shared: &mut Shared,
         connected: Set,
-        banned: Set,
         now: SystemTime,
     ) -> bool {
         let awaited = self.awaited(connected).among(self.wanted).without(self.tally.refused_by);
         let goes_on = !awaited.is_empty() && since(answered_at, now) < shared.timeouts.linger;
         if !goes_on || self.unchecked_since.is_some_and(|at| since(at, now) >= CROSS_CHECK_DELAY) {
-            self.cross_check(shared, banned, now);
+            self.cross_check(shared, now);
         }
         goes_on
     }

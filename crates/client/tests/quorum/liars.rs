@@ -106,6 +106,21 @@ fn a_repaired_liar_serves_when_needed_and_its_ban_expires() {
 }
 
 #[test]
+fn a_guardian_that_goes_on_lying_stays_banned_and_one_that_stops_does_not() {
+    simulate(async |scene| {
+        stagger(scene);
+        scene.fakes.set(0, Conduct::WrongShares(1));
+        scene.fakes.set(1, Conduct::Dead);
+        scene.load(0..70, 1_000).await;
+        assert_eq!((scene.metric(SPOILED), scene.metric("quorum_banned")), (1, 1));
+
+        scene.fakes.set(0, Conduct::Honest);
+        scene.load(70..102, 1_000).await;
+        assert_eq!(scene.metric("quorum_banned"), 0);
+    });
+}
+
+#[test]
 fn a_false_refusal_is_named_and_stops_nothing() {
     simulate(async |scene| {
         scene.fakes.set(4, Conduct::Refuses);
