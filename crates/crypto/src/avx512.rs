@@ -38,13 +38,17 @@ pub unsafe fn limb(words: &[__m512i; 8], index: usize) -> __m512i {
 pub unsafe fn transpose(mut rows: [__m512i; 8]) -> [__m512i; 8] {
     // SAFETY: the caller's.
     unsafe {
-        let even = _mm512_setr_epi64(0, 2, 4, 6, 8, 10, 12, 14);
-        let odd = _mm512_setr_epi64(1, 3, 5, 7, 9, 11, 13, 15);
-        for _ in 0..3 {
+        // These overwrite neither argument, so no register need be copied first.
+        let old = rows;
+        for i in 0..4 {
+            rows[i] = _mm512_unpacklo_epi64(old[2 * i], old[2 * i + 1]);
+            rows[i + 4] = _mm512_unpackhi_epi64(old[2 * i], old[2 * i + 1]);
+        }
+        for _ in 0..2 {
             let old = rows;
             for i in 0..4 {
-                rows[i] = _mm512_permutex2var_epi64(old[2 * i], even, old[2 * i + 1]);
-                rows[i + 4] = _mm512_permutex2var_epi64(old[2 * i], odd, old[2 * i + 1]);
+                rows[i] = _mm512_shuffle_i64x2::<0b10_00_10_00>(old[2 * i], old[2 * i + 1]);
+                rows[i + 4] = _mm512_shuffle_i64x2::<0b11_01_11_01>(old[2 * i], old[2 * i + 1]);
             }
         }
     }

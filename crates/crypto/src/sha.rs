@@ -83,40 +83,59 @@ macro_rules! word {
 word!(u32, 64, [[2, 13, 22], [6, 11, 25], [7, 18, 3], [17, 19, 10]]);
 word!(u64, 80, [[28, 34, 39], [14, 18, 41], [1, 8, 7], [19, 61, 6]]);
 
-/// Hashes `count` messages of `len` bytes. `fill` is given a message's number, and must write all of it.
+/// Hashes `template` once for each of `parts`, which takes the place of its bytes from `start` on.
+///
+/// `start` must be that of a word. Whole blocks before it are compressed only once.
 #[inline(always)]
-pub fn sha256_each(count: usize, len: usize, fill: impl Fn(usize, &mut [u8])) -> Vec<[u8; 32]> {
-    hash_each::<u32, 16, _>(count, len, fill)
+pub fn sha256_each<const N: usize>(
+    template: &[u8],
+    start: usize,
+    parts: &[[u8; N]],
+) -> Vec<[u8; 32]> {
+    hash_each::<u32, 16, _, _>(template, start, parts)
 }
 
 /// The same as [`sha256_each`], for SHA-512.
 #[inline(always)]
 #[cfg(any(target_arch = "x86_64", test))]
-pub fn sha512_each(count: usize, len: usize, fill: impl Fn(usize, &mut [u8])) -> Vec<[u8; 64]> {
-    hash_each::<u64, 8, _>(count, len, fill)
+pub fn sha512_each<const N: usize>(
+    template: &[u8],
+    start: usize,
+    parts: &[[u8; N]],
+) -> Vec<[u8; 64]> {
+    hash_each::<u64, 8, _, _>(template, start, parts)
 }
 
 #[inline(always)]
-fn hash_each<W: Word, const LANES: usize, const BYTES: usize>(
-    count: usize,
-    len: usize,
-    fill: impl Fn(usize, &mut [u8]),
+fn hash_each<W: Word, const LANES: usize, const BYTES: usize, const N: usize>(
+    template: &[u8],
+    start: usize,
+    parts: &[[u8; N]],
 ) -> Vec<[u8; BYTES]> {
-    let size = size_of::<W>();
+    let (size, len) = (size_of::<W>(), template.len());
+    assert!(start.is_multiple_of(size) && start + N <= len);
     let mut padded = vec![0; (len + 1 + 2 * size).next_multiple_of(16 * size)];
+    padded[..len].copy_from_slice(template);
     padded[len] = 0x80;
     *padded.last_chunk_mut().expect("it has a block") = (8 * len as u64).to_be_bytes();
-    let mut rows = vec![[W::upper_part(0); LANES]; padded.len() / size];
-    let mut hashes = vec![[0; BYTES]; count];
-    for (first, group) in (0..).step_by(LANES).zip(hashes.chunks_mut(LANES)) {
-        for lane in 0..group.len().min(LANES) {
-            fill(first + lane, &mut padded[..len]);
-            for (row, bytes) in rows.iter_mut().zip(padded.chunks_exact(size)) {
+    let mut rows = Vec::from_iter(padded.chunks_exact(size).map(|it| [W::read(it); LANES]));
+    let (shared, own) = rows.split_at_mut(start / size / 16 * 16);
+    let mut first_state = from_fn(|at| [W::upper_part(IV[at]); LANES]);
+    for block in shared.as_chunks().0 {
+        compress(&mut first_state, block);
+    }
+
+    let mut hashes = vec![[0; BYTES]; parts.len()];
+    for (parts, group) in parts.chunks(LANES).zip(hashes.chunks_mut(LANES)) {
+        let varying = &mut own[start / size % 16..][..N.div_ceil(size)];
+        for (part, lane) in parts.iter().zip(0..LANES) {
+            padded[start..][..N].copy_from_slice(part);
+            for (row, bytes) in varying.iter_mut().zip(padded[start..].chunks_exact(size)) {
                 row[lane] = W::read(bytes);
             }
         }
-        let mut state = from_fn(|at| [W::upper_part(IV[at]); LANES]);
-        for block in rows.as_chunks().0 {
+        let mut state = first_state;
+        for block in own.as_chunks().0 {
             compress(&mut state, block);
         }
         for (hash, lane) in group.iter_mut().zip(0..LANES) {
@@ -162,16 +181,19 @@ mod tests {
 
     #[test]
     fn messages_of_every_length_and_number_hash_as_the_library_has_it() {
-        for (len, count) in (0..300).zip((0..35).cycle()).chain([(0, 1)]) {
-            let fill = |number: usize, bytes: &mut [u8]| {
-                blake3::Hasher::new().update(&number.to_le_bytes()).finalize_xof().fill(bytes);
-            };
-            let mut messages = vec![vec![0; len]; count];
-            messages.iter_mut().enumerate().for_each(|(number, bytes)| fill(number, bytes));
-            let short = messages.iter().map(|it| <[u8; 32]>::from(Sha256::digest(it)));
-            let long = messages.iter().map(|it| <[u8; 64]>::from(Sha512::digest(it)));
-            assert!(short.eq(sha256_each(count, len, fill)), "{count} of {len} bytes");
-            assert!(long.eq(sha512_each(count, len, fill)), "{count} of {len} bytes");
+        let mut noise = blake3::Hasher::new().finalize_xof();
+        for (len, count) in (13..320).zip((0..35).cycle()) {
+            let (mut template, mut parts) = (vec![0; len], vec![[0; 13]; count]);
+            noise.fill(&mut template);
+            noise.fill(parts.as_flattened_mut());
+            for start in (0..=len - 13).step_by(8) {
+                let whole =
+                    |it: &[u8; 13]| [&template[..start], it, &template[start + 13..]].concat();
+                let short = parts.iter().map(|it| <[u8; 32]>::from(Sha256::digest(whole(it))));
+                let long = parts.iter().map(|it| <[u8; 64]>::from(Sha512::digest(whole(it))));
+                assert!(short.eq(sha256_each(&template, start, &parts)), "{count} of {len} bytes");
+                assert!(long.eq(sha512_each(&template, start, &parts)), "{count} of {len} bytes");
+            }
         }
     }
 }

@@ -53,8 +53,13 @@ impl Fp12 {
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn mul(&self, other: &Self) -> Self {
         let (wrapped, minus_im) = (self.times_xi(), linear!(-1 * other.im; + 256 p));
-        let shifted = [0, 1, 2, 3, 4, 5].map(|k| self.times_w(k, &wrapped));
-        let coefficients = [0, 1, 2, 3, 4, 5].map(|k| Factor {
+        // `map` would lack the instructions, and so copy each element through memory.
+        macro_rules! each {
+            ($k:ident => $item:expr) => { each!($k, $item, 0 1 2 3 4 5) };
+            ($k:ident, $item:expr, $($n:literal)*) => { [$({ let $k = $n; $item }),*] };
+        }
+        let shifted = each!(k => self.times_w(k, &wrapped));
+        let coefficients = each!(k => Factor {
             re: other.re.broadcast(k),
             im: other.im.broadcast(k),
             minus_im: minus_im.broadcast(k),
@@ -76,12 +81,14 @@ impl Fp12 {
         let wrapped = self.times_xi();
         let (re, im) = (linear!(3 * self.re), linear!(3 * self.im));
         let minus_im = linear!(-3 * self.im; + 768 p);
-        let right = RIGHT.map(|lanes| {
-            let pick = |part: &Fp| part.shuffle(vector(lanes), part);
-            Factor { re: pick(&re), im: pick(&im), minus_im: pick(&minus_im) }
-        });
+        let factor = |lanes| Factor {
+            re: re.shuffle(vector(lanes), &re),
+            im: im.shuffle(vector(lanes), &im),
+            minus_im: minus_im.shuffle(vector(lanes), &minus_im),
+        };
+        let right = [factor(RIGHT[0]), factor(RIGHT[1])];
         let twos = linear!(2 * Fp::splat(&ONE)).negate(!ODD);
-        let left = LEFT.map(|lanes| self.shuffle(lanes, &wrapped));
+        let left = [self.shuffle(LEFT[0], &wrapped), self.shuffle(LEFT[1], &wrapped)];
         let [re, im] = Self::dot(&left, &right, Some((self, &twos)));
         Self { re: re.carry(), im: im.carry() }
     }

@@ -32,10 +32,14 @@ fn final_exponentiation(f: &Fp12) -> Fp12 {
 
 #[target_feature(enable = "avx512ifma,avx512dq")]
 fn to_the_z(base: &Fp12) -> Fp12 {
-    (0..DIGITS).flat_map(steps).fold(*base, |power, step| match step {
-        Step::Double => power.cyclotomic_square(),
-        Step::Add => power.mul(base),
-    })
+    let mut power = *base;
+    for step in (0..DIGITS).flat_map(steps) {
+        power = match step {
+            Step::Double => power.cyclotomic_square(),
+            Step::Add => power.mul(base),
+        };
+    }
+    power
 }
 
 /// Raises to p, `times` times over: once, twice or thrice.

@@ -45,6 +45,13 @@ struct Layout {
     starts: Vec<usize>,
 }
 
+/// One set's part of a [`Layout`]: from `start` on, `len` buckets for each place.
+struct Buckets {
+    start: usize,
+    len: usize,
+    classes: &'static [(u16, u8)],
+}
+
 impl<F: Field> Curve<F> {
     pub fn places(&self, points: &[Affine<F>], terms: &[Term], sets: usize) -> Places<F> {
         let mut sizes = vec![0; sets];
@@ -53,8 +60,15 @@ impl<F: Field> Curve<F> {
         let mut layout = Layout::new(sizes.iter().map(width).collect());
         let mut entries = Vec::with_capacity(terms.len() * PLACES / 2);
         for &Term { point, set, weight } in terms {
-            let runs = weight.runs(layout.widths[set]);
-            entries.extend(runs.map(|(place, run)| layout.entry(set, place, run, point)));
+            let buckets = layout.buckets(set);
+            let take = |place, run| entries.push(buckets.entry(place, run, point));
+            // With a constant width, the compiler unrolls the loops over the digits.
+            match layout.widths[set] {
+                1 => weight.runs::<1>(take),
+                2 => weight.runs::<2>(take),
+                3 => weight.runs::<3>(take),
+                _ => weight.runs::<4>(take),
+            }
         }
 
         let mut pool = self.expand(points);
@@ -176,13 +190,12 @@ impl Layout {
         Self { widths, starts }
     }
 
-    /// The bucket of `run`, and the turn of the expanded `point` that goes in it.
-    #[inline]
-    fn entry(&self, set: usize, place: usize, run: Run, point: usize) -> (u32, Slot) {
-        let ((bucket, power), first) = (CLASSES.of_run[run], 5 * point as u32);
-        let slot = [first + u32::from(power % 3), first + 3 + u32::from(power % 2)];
-        let row = self.starts[set] + place * BUCKETS[self.widths[set]];
-        (row as u32 + u32::from(bucket), slot)
+    fn buckets(&self, set: usize) -> Buckets {
+        Buckets {
+            start: self.starts[set],
+            len: BUCKETS[self.widths[set]],
+            classes: &CLASSES.of_run,
+        }
     }
 
     /// The entries in a `narrower` layout for both halves of each bucket's run, and the buckets
@@ -192,16 +205,27 @@ impl Layout {
         for (set, &width) in narrower.widths.iter().enumerate() {
             let rows =
                 slots[self.starts[set]..self.starts[set + 1]].chunks(BUCKETS[self.widths[set]]);
+            let (target, runs) = (narrower.buckets(set), RUNS[width] as u32);
             for (place, row) in rows.enumerate() {
                 for (slot, run) in row.iter().zip(&CLASSES.leaders).filter(|it| *it.0 != EMPTY) {
-                    let halves = [(place, run % RUNS[width]), (place + width, run / RUNS[width])];
+                    let halves = [(place, *run as u32 % runs), (place + width, *run as u32 / runs)];
                     for (place, run) in halves.into_iter().filter(|(_, run)| *run > 0) {
-                        entries.push(narrower.entry(set, place, run, full.len()));
+                        entries.push(target.entry(place, run as Run, full.len()));
                     }
                     full.push(*slot);
                 }
             }
         }
         (entries, full)
+    }
+}
+
+impl Buckets {
+    /// The bucket of `run`, and the turn of the expanded `point` that goes in it.
+    #[inline(always)]
+    fn entry(&self, place: usize, run: Run, point: usize) -> (u32, Slot) {
+        let ((bucket, power), first) = (self.classes[run], 5 * point as u32);
+        let slot = [first + u32::from(power % 3), first + 3 + u32::from(power % 2)];
+        ((self.start + place * self.len) as u32 + u32::from(bucket), slot)
     }
 }

@@ -8,8 +8,11 @@ use super::{Affine, Curve, fast};
 use crate::bls::{
     EncodedPoint,
     curve::CurvePoint,
-    field::{Fe, Field, Lanes, P, Words},
+    field::{Fe, Field, Lanes, P, Words, tight},
 };
+
+/// A big-endian integer of 512 bits, in two halves.
+pub type Unreduced = [[u8; 32]; 2];
 
 impl<F: Field> Curve<F> {
     /// Reads `len` points, and gives the lanes of each group that [`CurvePoint::decode`] accepts.
@@ -86,6 +89,22 @@ impl<F: Field> Curve<F> {
             l[5] &= u64::MAX >> 3;
         }
         (self.from_integer.mul_words(&words), canonical)
+    }
+
+    /// Each lane's integer modulo p.
+    #[inline(always)]
+    pub(super) fn reduce<'a>(&self, integer: impl Fn(usize) -> &'a Unreduced) -> Fe<F> {
+        let mut halves = [Words::default(); 2];
+        for lane in 0..F::LANES {
+            for (words, bytes) in halves.iter_mut().zip(integer(lane)) {
+                for (word, chunk) in words[lane].l.iter_mut().zip(bytes.as_chunks().0.iter().rev())
+                {
+                    *word = u64::from_be_bytes(*chunk);
+                }
+            }
+        }
+        let upper = self.from_upper_half.mul_words(&halves[0]);
+        tight([&upper, &self.from_integer.mul_words(&halves[1])], [])
     }
 
     #[inline(always)]

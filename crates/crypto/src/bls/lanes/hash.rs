@@ -8,14 +8,11 @@
 
 use std::{array, iter};
 
-use blst::blst_fp;
-
-use super::{Affine, Curve, constants::*, fast};
+use super::{Affine, Curve, Unreduced, constants::*, fast};
 use crate::{
     bls::{
         DST,
         field::{Fe, Field, Lanes, loose, tight},
-        fp,
     },
     sha::sha256_each,
 };
@@ -66,32 +63,25 @@ impl<F: Field> Constants<F> {
 
 impl<F: Field> Curve<F> {
     /// The two elements of each message: `hash_to_field` by `expand_message_xmd`, in sections 5.2 and 5.3.1.
-    pub fn elements(&self, messages: &[&[u8; 32]]) -> Vec<[blst_fp; 2]> {
+    pub fn elements(&self, messages: &[&[u8; 32]]) -> Vec<[Unreduced; 2]> {
         // Each hash begins with zeros or not, has 32 bytes that vary, and ends with a counter and the suite.
         let hash = |zeros: usize, values: &[[u8; 32]], counter: &[u8]| {
-            let end = [counter, DST, &[DST.len() as u8]].concat();
-            let fill = |index: usize, bytes: &mut [u8]| {
-                bytes[..zeros].fill(0);
-                bytes[zeros..][..32].copy_from_slice(&values[index]);
-                bytes[zeros + 32..].copy_from_slice(&end);
-            };
-            fast!(self, sha256_each(values.len(), zeros + 32 + end.len(), fill))
+            let template = [&[0; 96][..zeros + 32], counter, DST, &[DST.len() as u8]].concat();
+            fast!(self, sha256_each(&template, zeros, values))
         };
         let seeds = hash(64, &Vec::from_iter(messages.iter().map(|it| **it)), &[0, 128, 0]);
-        let (mut mixed, mut blocks) = (seeds.clone(), vec![[[0; 32]; 4]; messages.len()]);
-        for counter in 1..=4 {
-            for (index, block) in hash(0, &mixed, &[counter]).into_iter().enumerate() {
+        let (mut mixed, mut elements) = (seeds.clone(), vec![[[[0; 32]; 2]; 2]; messages.len()]);
+        for counter in 0..4 {
+            for (index, block) in hash(0, &mixed, &[counter as u8 + 1]).into_iter().enumerate() {
                 mixed[index] = array::from_fn(|at| seeds[index][at] ^ block[at]);
-                blocks[index][usize::from(counter) - 1] = block;
+                elements[index][counter / 2][counter % 2] = block;
             }
         }
-        let halves =
-            |it: &[[u8; 32]; 4]| [&it[..2], &it[2..]].map(|it| fp::reduce(it.as_flattened()));
-        blocks.iter().map(halves).collect()
+        elements
     }
 
     /// The point of each pair of `elements`. Hints that are missing or wrong are made afresh.
-    pub fn map(&self, elements: &[[blst_fp; 2]], hints: &mut [Option<Hint>]) -> Vec<Affine<F>> {
+    pub fn map(&self, elements: &[[Unreduced; 2]], hints: &mut [Option<Hint>]) -> Vec<Affine<F>> {
         assert_eq!(elements.len(), hints.len());
         let candidates = self.candidates(elements);
         let mut attempt = || {
@@ -120,13 +110,13 @@ impl<F: Field> Curve<F> {
     }
 
     /// Two for each group.
-    fn candidates(&self, elements: &[[blst_fp; 2]]) -> Vec<Candidates<F>> {
+    fn candidates(&self, elements: &[[Unreduced; 2]]) -> Vec<Candidates<F>> {
         fast!(self, {
             let len = 2 * elements.len().div_ceil(F::LANES);
             let (mut candidates, mut divisors) = (Vec::with_capacity(len), Vec::with_capacity(len));
             for group in elements.chunks(F::LANES) {
                 for half in [0, 1] {
-                    let u = self.load(|lane| group[lane.min(group.len() - 1)][half]);
+                    let u = self.reduce(|lane| &group[lane.min(group.len() - 1)][half]);
                     let scaled = u.square().mul(&self.map.eleven);
                     divisors.push(loose([&scaled.square(), &scaled], []));
                     candidates.push(Candidates { u, xs: [scaled; 2] });

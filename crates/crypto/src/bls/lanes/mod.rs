@@ -35,6 +35,7 @@ mod weights;
 pub use affine::Affine;
 use blst::blst_fp;
 pub use buckets::Term;
+pub use convert::Unreduced;
 pub use hash::Hint;
 use jacobian::Jacobian;
 pub use miller::Functions;
@@ -48,10 +49,12 @@ use super::{
 
 /// The curve's constants, in one back end's form. It exists only if the processor has that back end.
 pub struct Curve<F> {
-    /// Multiplying by these four changes an element's form.
+    /// Multiplying by these five changes an element's form.
     from_blst: Fe<F>,
     to_blst: Fe<F>,
     from_integer: Fe<F>,
+    /// The same for an integer that counts 2²⁵⁶ times.
+    from_upper_half: Fe<F>,
     to_integer: Fe<F>,
     zero: Fe<F>,
     one: Fe<F>,
@@ -97,6 +100,7 @@ impl<F: Field> Curve<F> {
             from_blst,
             to_blst: power(384)?,
             from_integer: power(2 * F::SHIFT)?,
+            from_upper_half: power(2 * F::SHIFT + 256)?,
             to_integer: power(0)?,
             zero: ratio(0, 1)?,
             one: ratio(1, 1)?,

@@ -57,9 +57,14 @@ impl Weight {
         }))
     }
 
-    /// Each run of this `width` but zero, after its lowest place.
-    pub(super) fn runs(&self, width: usize) -> impl Iterator<Item = (usize, Run)> {
-        let run = |digits: &[u8]| digits.iter().rev().fold(0, |run, it| 7 * run + Run::from(*it));
-        (0..).step_by(width).zip(self.0.chunks(width).map(run)).filter(|(_, run)| *run > 0)
+    /// Hands out each run of this `WIDTH` but zero, after its lowest place.
+    #[inline(always)]
+    pub(super) fn runs<const WIDTH: usize>(&self, mut take: impl FnMut(usize, Run)) {
+        for (index, digits) in self.0.chunks(WIDTH).enumerate() {
+            let run = digits.iter().rev().fold(0, |run, it| 7 * run + Run::from(*it));
+            if run > 0 {
+                take(index * WIDTH, run);
+            }
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Against `curve25519-dalek`. `tests/ed25519.rs` has the edges of ZIP-215, and runs on each back end.
 
 use curve25519_dalek::{
-    EdwardsPoint, constants::EIGHT_TORSION, edwards::CompressedEdwardsY,
+    EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY,
     traits::VartimeMultiscalarMul,
 };
 use rand_core::SeedableRng;
@@ -89,6 +89,24 @@ fn just_the_points_that_the_library_reads_are_read() {
         assert!((100..300).contains(&read));
     }
     on_each_field!(test);
+}
+
+#[test]
+fn remainders_are_those_of_the_library() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(0);
+    for _ in 0..20_000 {
+        // A multiple of the order and a little more or less, or words at their edges, or random ones.
+        let mut word = || [0, 1, u64::MAX, 1 << 60, rng.next_u64()][rng.next_u32() as usize % 5];
+        let (any, mut near): ([u64; 8], _) = (array::from_fn(|_| word()), [0; 8]);
+        near[0] = any[2] % 3;
+        add_product(&mut near, [any[0], any[1]], &ORDER);
+        near[0] = near[0].wrapping_sub(1);
+        for integer in [any, near, [u64::MAX; 8], array::from_fn(|_| rng.next_u64())] {
+            let bytes = integer.map(u64::to_le_bytes).as_flattened().try_into().unwrap();
+            let expected = words(Scalar::from_bytes_mod_order_wide(&bytes).as_bytes());
+            assert_eq!(reduce(integer), expected, "{integer:x?}");
+        }
+    }
 }
 
 /// These sizes take windows of different widths.

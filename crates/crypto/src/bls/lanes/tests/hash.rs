@@ -8,10 +8,10 @@ use crate::bls::{
     curve::{CurvePoint, G1},
     fixtures::*,
     fp,
-    lanes::Hint,
+    lanes::{Hint, Unreduced},
 };
 
-fn hashes(backend: Backend, elements: &[[blst_fp; 2]], hints: &mut [Option<Hint>]) -> Vec<G1> {
+fn hashes(backend: Backend, elements: &[[Unreduced; 2]], hints: &mut [Option<Hint>]) -> Vec<G1> {
     let mapped = on!(backend, curve => curve.store_points(&curve.map(elements, hints)));
     mapped[..elements.len()].iter().copied().map(CurvePoint::clear_cofactor).collect()
 }
@@ -74,15 +74,23 @@ fn a_right_hint_that_we_would_not_have_made_is_followed() {
 }
 
 #[test]
-fn small_elements_and_their_negatives_are_mapped_as_by_blst() {
-    let signed = |n: i8| fp::sub(&fp::reduce(&[n.max(0) as u8]), &fp::reduce(&[(-n).max(0) as u8]));
+fn small_elements_their_negatives_and_the_largest_integers_are_mapped_as_by_blst() {
+    let signed = |n: i8| {
+        let element = fp::sub(&fp::reduce(&[n.max(0) as u8]), &fp::reduce(&[(-n).max(0) as u8]));
+        let mut integer = Unreduced::default();
+        // SAFETY: blst writes 48 bytes.
+        unsafe { blst_bendian_from_fp(integer.as_flattened_mut()[16..].as_mut_ptr(), &element) };
+        integer
+    };
     let pairs = (-5..=5i8).flat_map(|u| (-5..=5i8).map(move |v| [u, v]));
     let pairs = pairs.filter(|[u, v]| u * v != 0 && u.abs() != v.abs());
-    let elements: Vec<_> = pairs.map(|pair| pair.map(signed)).collect();
+    let largest = [[0xff, 0xff], [0xff, 0], [0, 0xff]].map(|it| [it.map(|b| [b; 32]), signed(2)]);
+    let elements: Vec<_> = pairs.map(|pair| pair.map(signed)).chain(largest).collect();
     repeat(|backend, _| {
-        for ([u, v], hash) in
+        for (pair, hash) in
             elements.iter().zip(hashes(backend, &elements, &mut vec![None; elements.len()]))
         {
+            let [u, v] = &pair.map(|it| fp::reduce(it.as_flattened()));
             let (mut point, mut expected) = (blst_p1::default(), blst_p1_affine::default());
             // SAFETY: references only.
             unsafe {
