@@ -39,8 +39,12 @@ Its slow cores take 1.6 times as long as the table above.
 
 ## Is work done twice?
 
-Hardly. Points travel uncompressed, an output's subgroup check is the first half of its signing, and a batch's verifiers take the author's square roots. Without overload, a guardian signed exactly as many requests as it verified.
-In two overloaded runs it signed 17% more. A request's names are hashed twice, and three times at its author, for about 1% of a guardian. That is still not worth a second way into the code that verifies.
+Not while answers are prompt. Points travel uncompressed, an output's subgroup check is the first half of its signing, and a batch's verifiers take the author's square roots. A guardian then signed as many requests as it verified.
+A request's names are hashed twice, and three times at its author, for about 1% of a guardian. That is still not worth a second way into the code that verifies.
+
+**Lateness does breed work.** In two runs in which the machine's load pushed the median to 1.4 and 1.6 s, a request was verified 5.8 and 6.3 times where five would do, and a guardian signed 13% more than it verified.
+By reading, gateways hand a late request to a second lane, and a guardian drops its shares at the decision, so that any later question has them made again. We did not trace it, and have not mended it.
+The published run verified a request 5.5 times. Any second signing there would mean that its jobs were smaller than we reckon above.
 
 ## Around the products
 
@@ -62,6 +66,8 @@ Products were 75% of signing, but only 41% of checking notes with hints. These c
 
 With IFMA and full jobs that is 3% of a guardian. Gateways share the weights and the final exponentiation, and were not timed. No check has changed.
 The hashes, the sums, the pairings and the witnesses are compared with blst and with the Ed25519 library on each field, as before. New tests compare the new remainders and the largest elements.
+
+Three runs of whole mints, in turn with 0.5 at 3,000 a second, **show no gain**: the machine's load rose to 230, and five of the six had a median of over 0.8 s or no result. No answer was wrong in the five that have a report.
 
 ## All else
 
