@@ -187,17 +187,9 @@ impl Model for Variant {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use crate::cases::{Verdict, check_small};
-
-    #[test]
-    fn the_rules_hold() {
-        check_small(super::cases(), Verdict::Holds);
-    }
-
-    #[test]
-    fn each_variant_fails() {
-        check_small(super::cases(), Verdict::Fails);
+#[test]
+fn the_rules_hold_and_each_wrong_variant_has_a_story() {
+    for verdict in [Verdict::Holds, Verdict::Fails] {
+        crate::cases::check_small(cases(), verdict);
     }
 }

@@ -391,20 +391,6 @@ fn a_members_receipt_with_its_links_halts_founders_images() {
 }
 
 #[test]
-fn a_guardian_that_has_lost_its_era_file_starts_after_a_replacement() {
-    let folder = tempfile::tempdir().unwrap();
-    let mut mint = Changing::found(folder.path());
-    mint.change(Some(0), true);
-    // The checkpoint of the next handover then needs the first newcomer's signature.
-    mint.stop(&[1]);
-    mint.change(Some(0), true);
-    mint.stop(&[0, 2]);
-    fs::remove_dir_all(mint.data(2).join("state")).unwrap();
-    mint.start(&[2]);
-    mint.local.wait_until_ready(node(2)).unwrap();
-}
-
-#[test]
 fn an_invite_with_no_gateway_says_so() {
     let folder = tempfile::tempdir().unwrap();
     let local = federation(folder.path());

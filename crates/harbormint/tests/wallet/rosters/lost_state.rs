@@ -1,18 +1,32 @@
-//! A guardian that has lost `state/` has only its peers to ask.
+//! A guardian has lost `state/` after two replacements.
 
 use super::*;
 
-#[test]
-fn a_guardian_that_has_lost_its_era_file_starts_while_the_reserve_is_down() {
-    let folder = tempfile::tempdir().unwrap();
-    let mut mint = Changing::found(folder.path());
+/// Guardian 2 is left stopped, with no `state/`.
+fn lose_the_era_file(folder: &Path) -> Changing<'_> {
+    let mut mint = Changing::found(folder);
     mint.change(Some(0), true);
     // The checkpoint of the next handover then needs the first newcomer's signature.
     mint.stop(&[1]);
     mint.change(Some(0), true);
     mint.stop(&[0, 2]);
-    mint.local.kill(Node::Reserve).unwrap();
     fs::remove_dir_all(mint.data(2).join("state")).unwrap();
+    mint
+}
+
+#[test]
+fn a_guardian_that_has_lost_its_era_file_starts_after_a_replacement() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut mint = lose_the_era_file(folder.path());
+    mint.start(&[2]);
+    mint.local.wait_until_ready(node(2)).unwrap();
+}
+
+#[test]
+fn a_guardian_that_has_lost_its_era_file_starts_while_the_reserve_is_down() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut mint = lose_the_era_file(folder.path());
+    mint.local.kill(Node::Reserve).unwrap();
     mint.start(&[2]);
     harbormint_known_bug::fails(1010, "only the reserve can say", || {
         let started = mint.local.wait_until_ready(node(2));
