@@ -493,7 +493,10 @@ fn a_tellers_entries_count_once_and_stay_within_the_limit_and_the_members_consen
             let reference = office.reference[2..].to_lowercase();
             let call =
                 json!({ "key": key, "reference": reference, "amount": amount, "entry": entry });
-            let answer = http::body(http::CLIENT.post(&url).json(&call)).unwrap();
+            let (status, answer) = http::send(http::CLIENT.post(&url).json(&call)).unwrap();
+            if status >= 400 {
+                return status.to_string();
+            }
             let answer: Value = serde_json::from_slice(&answer).unwrap();
             answer["objection"].as_str().unwrap_or("made").to_owned()
         };
@@ -518,6 +521,7 @@ fn a_tellers_entries_count_once_and_stay_within_the_limit_and_the_members_consen
         assert!(office.keeper("teller remove Kiosk").contains("holds 60.00 EUR more"));
         assert!(enter(&key, "credit", "50", "a").contains("key does not work"));
         restore(local, "old");
+        assert_eq!(enter(&key, "credit", "50", "a"), "503");
         adopt_the_journal(local, &member).await;
         assert!(enter(&key, "credit", "50", "a").contains("key does not work"));
     });
