@@ -132,7 +132,7 @@ describe("a dashboard on a phone", () => {
     await mint.amend("--wind-down", "We close.");
     await board.sees(/winding down/);
     await board.page.reload();
-    await board.page.locator("#invite").waitFor({ state: "hidden" });
     await board.sees(/^Fees not paid out/);
+    await board.page.locator("#invite").waitFor({ state: "hidden" });
   });
 });

@@ -7,7 +7,7 @@ use std::{
     os::unix::{fs::PermissionsExt, net::UnixDatagram},
     process::{Command, Stdio},
     sync::{Arc, Mutex},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use axum::{
@@ -262,6 +262,7 @@ fn a_failed_download_is_repeated_without_a_new_order_and_no_sooner_than_the_auth
     let calls = withhold_certificates(&scene);
     scene.put_certificate(100, 40);
 
+    let began = Instant::now();
     let _server = scene.serve(Port::Elsewhere, Port::Http);
     let pauses = || {
         let log = scene.shell.log();
@@ -272,7 +273,11 @@ fn a_failed_download_is_repeated_without_a_new_order_and_no_sooner_than_the_auth
     wait_until(|| pauses().len() >= 3);
     let count = |path| calls.lock().unwrap().iter().filter(|it| *it == path).count();
     assert_eq!((count("/newOrder"), count("/finalize"), count("/certificate")), (1, 1, 3));
-    assert_eq!(pauses(), ["1s", "2s", "59m 59s"]);
+    let pauses = Vec::from_iter(pauses().iter().map(|it| humantime::parse_duration(it).unwrap()));
+    assert_eq!(pauses[..2], [1, 2].map(Duration::from_secs));
+    // The log has the whole seconds that were left of the hour when it was written.
+    let (hour, since_asked) = (Duration::from_hours(1), began.elapsed() - pauses[0] - pauses[1]);
+    assert!(pauses[2] <= hour && (pauses[2] + since_asked).as_secs() >= 3599, "{pauses:?}");
 }
 
 /// An authority that issues, but hands nothing over, and the third time asks for an hour's pause.

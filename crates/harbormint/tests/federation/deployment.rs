@@ -1,7 +1,8 @@
 //! What the files in `deploy/` count on, and options as service managers pass them.
 
-use std::{fs, os::unix::net::UnixDatagram, process::Command};
+use std::{cell::RefCell, fs, os::unix::net::UnixDatagram, process::Command};
 
+use harbormint_devnet::http;
 use harbormint_protocol::{GuardianId, Invite};
 use harbormint_testkit::local::Node;
 
@@ -76,6 +77,37 @@ fn each_server_tells_systemd_that_it_has_started_and_one_that_fails_does_not() {
         let _web =
             shell.start(&format!("web-wallet --listen {}", local.ports().web_wallet()), &variable);
         assert_started();
+    });
+}
+
+/// Only their folders and ports are changed.
+#[test]
+fn a_gateway_and_a_web_wallet_serve_with_the_packages_options() {
+    with_federation(4, async |local, _| {
+        let (shell, public, private) =
+            (Shell::new(), local.ports().gateway(4), local.ports().gateway(5));
+        let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+        fs::create_dir(shell.path("tls")).unwrap();
+        fs::write(shell.path("tls/fullchain.pem"), made.cert.pem()).unwrap();
+        fs::write(shell.path("tls/privkey.pem"), made.signing_key.serialize_pem()).unwrap();
+        fs::copy(local.layout().federation(), shell.path("federation.json")).unwrap();
+        let trusted = reqwest::Certificate::from_pem(made.cert.pem().as_bytes()).unwrap();
+
+        for (server, page) in [("gateway", "ready"), ("web-wallet", "wallet.js")] {
+            let file = fs::read_to_string(format!("{DEPLOY}/config/{server}.toml")).unwrap();
+            let file = file.replace("/etc/harbormint/", "");
+            fs::write(shell.path("own.toml"), file.replace("/var/lib/harbormint-gateway/", ""))
+                .unwrap();
+            let ports = format!("--listen {public} --listen-metrics {private}");
+            let server =
+                RefCell::new(shell.start(&format!("{server} --config own.toml {ports}"), &[]));
+            let client = reqwest::Client::builder().no_proxy().tls_certs_only([trusted.clone()]);
+            let client = client.build().unwrap();
+            wait_until(|| {
+                assert!(server.borrow_mut().0.try_wait().unwrap().is_none(), "{}", shell.log());
+                http::body(client.get(format!("https://{public}/{page}"))).is_ok()
+            });
+        }
     });
 }
 

@@ -3,6 +3,7 @@
 use futures::future::join;
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{Account, Amount, Digest, LockedToken, Serial, Token};
+use harbormint_reserve::Accounts;
 use harbormint_wallet::{
     AnyToken, Destination, GenuineToken, Label, Offer, Payment, Progress, Recipient, Status,
 };
@@ -274,9 +275,9 @@ async fn a_restored_wallet_pays_no_key_again() {
 async fn a_slow_payment_is_overtaken_by_no_more_than_two_groups() {
     let world = World::new(1);
     let (_backer, office) = (Member::funded(&world, 150).await, holding(&world, &[0; 150]));
-    let account = |at| Destination::Account(Account(SigningKey::from_seed([at; 32]).public().0));
-    let wages: Vec<_> =
-        (0..150).map(|at| payment(at, Recipient::Reserve(account(at)), 1)).collect();
+    let account = |at| Account(SigningKey::from_seed([at; 32]).public().0);
+    let to = |at| Recipient::Reserve(Destination::Account(account(at)));
+    let wages: Vec<_> = (0..150).map(|at| payment(at, to(at), 1)).collect();
     let oldest =
         office.file().query_row("SELECT serial FROM notes WHERE rowid = 1", (), |row| row.get(0));
     world.state().withheld = [Serial(oldest.unwrap())].into();
@@ -286,6 +287,9 @@ async fn a_slow_payment_is_overtaken_by_no_more_than_two_groups() {
     world.state().withheld.clear();
     office.pay_many(&world.honest(), &wages).await.unwrap();
     assert_eq!(office.holds(), spendable(0));
+    for at in 0..150 {
+        assert_eq!(world.reserve.balance(account(at)).await, Ok(Amount(1)), "{at}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

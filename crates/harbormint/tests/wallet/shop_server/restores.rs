@@ -381,16 +381,24 @@ fn a_cheque_that_a_lost_shop_has_only_cashed_is_swept_without_its_payer() {
 #[test]
 fn a_shop_moves_to_a_new_gateway_by_itself() {
     let mut it = Business::open(0);
-    let gateway = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    gateway.set_nonblocking(true).unwrap();
-    let old = it.local.url(Node::Gateway(0));
-    let new = format!("http://{}", gateway.local_addr().unwrap());
+    let [old, new] = [0, 1].map(|at| it.local.url(Node::Gateway(at)));
+    let token = it.payer.token("send 32");
     // It starts on the old gateway, and reads the amendment in its first upkeep.
     it.shop.kill();
     crate::amendments::carry(&it.local, &["--add-gateway", &new, "--remove-gateway", &old]);
     crate::amendments::wait_for_link(&old, 1);
+    // A stand-in at the new gateway's address tells when it has.
+    let stand_in = std::net::TcpListener::bind(new.trim_start_matches("http://")).unwrap();
+    stand_in.set_nonblocking(true).unwrap();
     it.shop.restart().unwrap();
-    poll(|| Ok(gateway.accept().is_ok())).expect("the shop never calls the new gateway");
+    poll(|| Ok(stand_in.accept().is_ok())).expect("the shop never calls the new gateway");
+    drop(stand_in);
+
+    it.local.kill(Node::Gateway(0)).unwrap();
+    it.local.start(Node::Gateway(1)).unwrap();
+    it.local.wait_until_ready(Node::Gateway(1)).unwrap();
+    let sale = order(&it.shop.api, "A", 32);
+    assert_eq!(settled(|| deliver(&it.shop.api, &sale, &token)), "paid");
 }
 
 #[test]
