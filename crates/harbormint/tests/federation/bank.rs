@@ -509,13 +509,14 @@ fn a_tellers_entries_count_once_and_stay_within_the_limit_and_the_members_consen
         office.shell.wallet("ada", "cash-out 20 --cash --from-account").unwrap();
         (0..2).for_each(|_| assert_eq!(enter(&key, "debit", "20", "c"), "made"));
         assert!(enter(&key, "debit", "20", "d").contains("cashed out only 0.00 EUR"));
-        assert_eq!(enter(&key, "credit", "30", "e"), "made");
-        assert_eq!(office.balance(), 6000);
+        assert!(enter(&key, "credit", "30", "e").contains("only 10.00 EUR more"));
+        assert_eq!(enter(&key, "credit", "10", "e"), "made");
+        assert_eq!(office.balance(), 4000);
         assert!(office.keeper("statement").contains("teller Kiosk e"));
 
         // A folder from before its removal does not bring a key back.
         back_up(local, "old");
-        assert!(office.keeper("teller remove Kiosk").contains("holds 60.00 EUR more"));
+        assert!(office.keeper("teller remove Kiosk").contains("holds 40.00 EUR more"));
         assert!(enter(&key, "credit", "50", "a").contains("key does not work"));
         restore(local, "old");
         adopt_the_journal(local, &member).await;
