@@ -6,7 +6,6 @@ import shutil
 import urllib.error
 from typing import Any
 
-from known_bug import fails
 from test_town import InTown
 
 
@@ -85,6 +84,8 @@ class Tellers(InTown):
         key = self.add("Market")
         self.town.ada("cash-out", "20.00", "--cash")
         self.assertIn("customer", self.enter(key, "debit", "20.00", "r1"))
-        with fails(1163, "it has credited 520.00", self.id()):
-            answer = self.enter(key, "credit", "520.00", "r2")
-            self.assertIn("objection", answer, "it has credited 520.00")
+        self.assertIn("objection", self.enter(key, "credit", "500.01", "r2"))
+        self.assertIn("customer", self.enter(key, "credit", "500.00", "r3"))
+        self.town.ada("cash-out", "20.00", "--cash")
+        self.assertIn("customer", self.enter(key, "debit", "20.00", "r4"))
+        self.assertIn("objection", self.enter(key, "credit", "0.01", "r5"))

@@ -68,7 +68,7 @@ pub enum Order {
     },
     /// Asks for the books.
     Review,
-    /// `key` is the [digest](teller_digest) of one that may take in `cash_max` more than it hands out.
+    /// `key` is the [digest](teller_digest) of one that may take in `cash_max` in all.
     AddTeller {
         name: String,
         key: Digest,

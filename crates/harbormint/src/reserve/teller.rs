@@ -21,7 +21,7 @@ pub enum Command {
     Add {
         /// Who will use it. Statements show this.
         name: String,
-        /// How much more cash they may take in than they hand out, such as 500.00. A thief of the key can credit that much.
+        /// How much cash they may take in until you empty their drawer, such as 500.00. A thief of the key can credit that much.
         #[arg(long, value_name = "AMOUNT")]
         limit: String,
         #[command(flatten)]

@@ -123,10 +123,11 @@ impl Book {
 
     fn enter_cash(
         &mut self,
-        Drawer { name, cash_max, taken, handed }: &Drawer,
+        Drawer { name, cash_max, taken, .. }: &Drawer,
         (customer, cash): (&Customer, &Cash),
     ) -> Result<Result<(), Objection>> {
-        let room = Amount(cash_max.0.saturating_add(handed.0).saturating_sub(taken.0));
+        // Cash that is handed out makes no room, since a thief with the key can enter that too.
+        let room = Amount(cash_max.0.saturating_sub(taken.0));
         let waiting = self.tables.balance(customer.counter)?;
         match cash.direction {
             Direction::Credit if cash.amount > room => return Ok(Err(Objection::OverLimit(room))),
