@@ -196,6 +196,13 @@ impl Book {
                      FROM bank_reversals JOIN bank_unmatched ON id = bank_reversals.item
                      WHERE amount IN (?, ?) OR member = ?";
         let values = (credit.amount.0, entry.amount.0, credit.member.map(|it| it.0));
+        // Most credits meet none, and this spares them the tables that SQLite builds for that query.
+        let any = "SELECT 1 FROM bank_reversals WHERE amount = ?1
+                   UNION ALL SELECT 1 FROM bank_reversals WHERE amount = ?2
+                   UNION ALL SELECT 1 FROM bank_reversals WHERE member = ?3";
+        if !self.tables.0.prepare_cached(any)?.exists(values)? {
+            return Ok(Meeting::Nothing);
+        }
         let row =
             |row: &rusqlite::Row| Ok((from_json(row)?, row.get(1)?, row.get(2)?, row.get(3)?));
         let open: Vec<(Sighting, String, bool, bool)> =

@@ -94,9 +94,11 @@ impl Book {
             let mut query = self.tables.0.prepare_cached(&near(condition, &entry.date))?;
             let values = (signed(amount, is_credit), value, entry.file, &entry.date);
             let is_part = amount != new.amount.0;
-            let mut matches = query
-                .query_map(values, from_json)?
-                .map(|it: Result<Sighting>| it.map(|it| is_part || it.may_be(new)));
+            let may_be = |row: &Row| {
+                let is_other = is_credit && self.is_booked_apart(entry, row)?;
+                Ok(!is_other && (is_part || from_json::<Sighting>(row)?.may_be(new)))
+            };
+            let mut matches = query.query_map(values, may_be)?;
             matches.find(|it| !matches!(it, Ok(false))).unwrap_or(Ok(false))
         };
         let (amount, nobody) = (new.amount.0, None::<[u8; 32]>);
@@ -113,6 +115,18 @@ impl Book {
                         WHERE id = bank_sightings.item AND decision != ?2)";
         let is_part = is_credit && entry.transfers.len() > 1;
         Ok(is_seen || is_part && others(entry.amount.0, is_given, &json(&Decision::Dismiss))?)
+    }
+
+    /// Whether statements' balances have `entry` on one day, and the transfer in `row` of [`near`] on another.
+    ///
+    /// A notification may give a transfer another day, but a balance that includes it has fixed that.
+    fn is_booked_apart(&self, entry: &Entry, row: &Row) -> Result<bool> {
+        let (other, day) = (row.get_ref(1)?.as_blob()?, row.get_ref(2)?.as_str()?);
+        let query = "SELECT 1 FROM bank_stated WHERE id = ? AND is_in_balance";
+        Ok(entry.is_in_balance
+            && ![day, &entry.date].contains(&"")
+            && day != entry.date
+            && self.tables.0.prepare_cached(query)?.exists([other])?)
     }
 
     /// Whether the file of `entry` has shown another debit of `payout` than `debit`.
@@ -189,13 +203,19 @@ impl Book {
 ///
 /// An index leads to each near day, and two of its ranges skip the file's own rows. So the time does
 /// not grow with old transfers. One with no day is near to all.
+///
+/// The days are joined, since SQLite would build a table for `IN` in each call.
 fn near(condition: &str, day: &str) -> String {
-    let days = (-DAYS_APART_MAX..=DAYS_APART_MAX).map(|it| format!("date(?4, '{it} days')"));
-    let is_near = match day.is_empty() {
-        true => "?4 = ''".into(),
-        false => format!("date IN ('', ?4, {})", Vec::from_iter(days).join(", ")),
+    let days = (-DAYS_APART_MAX..=DAYS_APART_MAX).map(|it| format!("(date(?4, '{it} days'))"));
+    let (days, is_near) = match day.is_empty() {
+        true => (String::new(), "?4 = ''"),
+        false => {
+            let days = Vec::from_iter(days).join(", ");
+            (format!("(VALUES (''), (?4), {days}) CROSS JOIN"), "date = column1")
+        }
     };
-    let select = "SELECT sighting FROM bank_sightings WHERE amount = ?1";
+    let select =
+        format!("SELECT sighting, entry, date FROM {days} bank_sightings WHERE amount = ?1");
     ['<', '>']
         .map(|side| format!("{select} AND {condition} AND {is_near} AND report {side} ?3"))
         .join(" UNION ALL ")

@@ -151,16 +151,37 @@ fn a_reversal_that_a_listed_credit_may_answer_swallows_no_later_one() {
 
 #[test]
 fn a_reversal_leaves_an_equal_credit_of_an_earlier_statement_alone() {
-    harbormint_known_bug::fails(1081, "the earlier credit is undone", || {
+    let balances = |opening, closing, day| {
+        history::balance("OPBD", opening, day) + &history::balance("CLBD", closing, day)
+    };
+    for order in [[0, 1], [1, 0], [0, 2], [2, 0]] {
         let (mut book, _, paid) = enrolled();
-        let balances = |opening, day| {
-            history::balance("OPBD", opening, day) + &history::balance("CLBD", "50", day)
-        };
-        state(&mut book, &(balances("0", "2027-01-04") + &entry(4, "A", 50, &paid)));
-        let entries = entry(6, "B", 50, &paid) + &entry(6, "R", -50, &paid);
-        state(&mut book, &(balances("50", "2027-01-06") + &entries));
-        assert!(held(&book) == 50, "the earlier credit is undone");
-    });
+        let (credit, reversal) = (entry(6, "B", 50, &paid), entry(6, "R", -50, &paid));
+        let files = [
+            balances("0", "50", "2027-01-04") + &entry(4, "A", 50, &paid),
+            balances("50", "50", "2027-01-06") + &credit + &reversal,
+            balances("50", "50", "2027-01-06") + &reversal + &credit,
+        ];
+        order.iter().for_each(|at| state(&mut book, &files[*at]));
+        assert_eq!(held(&book), 50, "{order:?}");
+    }
+}
+
+#[test]
+fn only_two_balances_on_two_days_tell_equal_credits_apart() {
+    let closing = |amount, day| history::balance("CLBD", amount, day);
+    let (monday, wednesday) = (closing("50", "2027-01-04"), closing("100", "2027-01-06"));
+    for (first, second, day, credited) in [
+        (&*monday, &*wednesday, 6, 100),
+        (&monday, &wednesday, 4, 50),
+        ("", &wednesday, 6, 50),
+        (&monday, "", 6, 50),
+    ] {
+        let (mut book, _, paid) = enrolled();
+        state(&mut book, &(first.to_owned() + &entry(4, "A", 50, &paid)));
+        state(&mut book, &(second.to_owned() + &entry(day, "B", 50, &paid)));
+        assert_eq!(held(&book), credited, "{first} {second} {day}");
+    }
 }
 
 #[test]
