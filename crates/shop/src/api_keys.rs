@@ -11,6 +11,7 @@ use crate::{
     database::Database,
     error::Error,
     limits::KEY_NAME_BYTES_MAX,
+    revocations,
 };
 
 /// What a key allows.
@@ -50,7 +51,7 @@ impl ApiKeys {
         self.0.transact(|books| {
             let removed = write(books, "DELETE FROM api_keys WHERE name = ?", [name])?;
             ensure!(removed == 1, "there is no key named {name:?}");
-            Ok(())
+            Ok(revocations::revoke_key(books)?)
         })
     }
 

@@ -6,7 +6,10 @@ use anyhow::{Context, Result, ensure};
 use harbormint_anchor::backup::Draft;
 use rusqlite::{Connection, OpenFlags};
 
-use crate::database::{Database, FILE};
+use crate::{
+    database::{Database, FILE},
+    revocations,
+};
 
 /// Only a pending order or transfer can leave the books. Each later step of an order or a transfer has an event.
 const KNOWS_MORE: &str = "
@@ -23,14 +26,15 @@ const IS_OF_THIS_SHOP: &str = "
 /// It replaces only a backup of this shop that knows nothing which these books lack.
 pub fn back_up(folder: &Path, file: &Path) -> Result<()> {
     ensure!(folder.join(FILE).exists(), "there is no shop in {}: give --data", folder.display());
-    let database = Database::open(folder)?;
-    let write = || {
+    let mut database = Database::open(folder)?;
+    let mut write = || {
         let (draft, own) = (Draft::begin(file)?, folder.canonicalize()?);
         let is_in = |place: &Path| draft.path().parent() == Some(place);
         ensure!(
             !is_in(&own) && !is_in(&own.join("wallet")),
             "a backup belongs outside the shop's folder"
         );
+        database.transact(|books| Ok(revocations::note_backup(books)?))?;
         database.copy_to(draft.path())?;
         let copy = Connection::open(draft.path())?;
         copy.execute("UPDATE shop SET anchor = NULL", ())?;

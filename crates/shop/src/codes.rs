@@ -14,7 +14,8 @@ use crate::{
     error::Error,
     limits::{CODES_MAX, ORDER_LIFE_S},
     orders::code_of,
-    shop::Shop,
+    revocations,
+    shop::{Shop, Stage},
 };
 
 /// A printed code, as the API shows it.
@@ -60,11 +61,13 @@ pub fn create(shop: &Shop, books: &Connection, asked: NewCode) -> Result<Code, E
     if get(shop, books, &id).is_err() && list(shop, books)?.len() >= CODES_MAX {
         return Err(Error::BadCall(format!("a shop has at most {CODES_MAX} codes: remove one")));
     }
-    write(
-        books,
-        "INSERT OR IGNORE INTO codes VALUES (?, ?, ?)",
-        (&id, memo, amount.map(|it| it.0)),
-    )?;
+    let query = "INSERT OR IGNORE INTO codes VALUES (?, ?, ?)";
+    // Books that have it may be about to hear of its removal.
+    if write(books, query, (&id, memo, amount.map(|it| it.0)))? > 0
+        || !shop.has_reached(Stage::Asking)
+    {
+        revocations::grant(books, &revocations::of_code(&id))?;
+    }
     get(shop, books, &id)
 }
 
@@ -77,7 +80,10 @@ pub fn list(shop: &Shop, books: &Connection) -> Result<Vec<Code>, Error> {
 }
 
 pub fn remove(books: &Connection, id: &str) -> Result<(), Error> {
-    write(books, "DELETE FROM codes WHERE id = ?", [id]).map(drop)
+    if write(books, "DELETE FROM codes WHERE id = ?", [id])? > 0 {
+        revocations::revoke(books, &revocations::of_code(id))?;
+    }
+    Ok(())
 }
 
 /// Whether `request`, which the shop has signed, is of a code that is in use, and can still be paid.

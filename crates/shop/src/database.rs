@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | have lost commits, with their log or a bit of it | the [`Watermark`] is ahead of them | they are refused, and left as they are |
 //! | are a backup or a copy | their [`DirectoryId`] or their watermark is missing | API keys are void, and numbers skip ahead |
-//! | are an old image of the disk | the ledger has the wallet's next tags, or a restore that it has not heard of: see `recall.rs` | the same |
+//! | are an old image of the disk | the ledger has the wallet's next tags, a spend of its largest note, or a restore that the shop has not heard of: see `recall.rs` | the same |
 
 use std::{
     fs::{self, DirBuilder, File},
@@ -85,7 +85,9 @@ impl Database {
         let (folder, answered) = (self.folder.clone(), self.watermark.commits());
         let anchor = DirectoryId::create(&folder, FILE)?;
         self.commit(|books| {
-            match standing(books)? {
+            let standing = standing(books)?;
+            books.execute_batch(include_str!("added.sql"))?;
+            match standing {
                 None => {
                     books.execute_batch(include_str!("schema.sql"))?;
                     let query = "INSERT INTO shop (webhook_secret) VALUES (?)";
@@ -111,6 +113,8 @@ impl Database {
 /// For books that have gone back in time. One of their API keys may have been removed since.
 pub fn distrust(books: &Connection) -> rusqlite::Result<()> {
     books.execute("DELETE FROM api_keys", ())?;
+    // Later books may have removed that code.
+    books.execute("UPDATE revocable SET due = NULL WHERE due = 'granted'", ())?;
     skip_numbers(books)
 }
 

@@ -18,8 +18,8 @@ use crate::{
     error::Error,
     limits::{PATIENCE, RETRY_DELAY},
     orders::{self, Status},
-    recall,
-    shop::Shop,
+    recall, revocations,
+    shop::{Shop, Stage},
 };
 
 /// One of this shop's requests, and a genuine cheque or token for it.
@@ -105,6 +105,16 @@ async fn learn_keysets(shop: &Shop, request: &PaymentRequest) -> bool {
 
 async fn settle(shop: Arc<Shop>, delivery: Arc<Delivery>) -> Result<Verdict, Error> {
     let deadline = Instant::now() + PATIENCE;
+    if !shop.has_reached(Stage::Asking) {
+        // These books may be a backup from before its order was cancelled, or its code removed.
+        let id = &delivery.request.terms().id;
+        let subject = orders::code_of(id).map_or(revocations::of_order(id), revocations::of_code);
+        if shop.books.run(move |books| revocations::is_in_backup(books, &subject)).await?
+            && shop.reach(Stage::Asking).await.is_err()
+        {
+            return Ok(Verdict::Pending);
+        }
+    }
     let is_late = loop {
         let (change, judged) = (shop.changes.next(&delivery.request.terms().id), delivery.clone());
         match shop.with_books(move |shop, books| judged.judge(shop, books)).await? {

@@ -17,6 +17,7 @@
 //! | payment for each order | the order's id | `recall.rs` |
 //! | payment or failure for each refund or payout | its `Idempotency-Key` | `treasurer.rs` |
 //! | list of each order's refunds | the order's id | `refunds.rs` |
+//! | list of cancellations or removals | the order's or the code's id | `revocations.rs` |
 
 mod api_keys;
 mod backup;
@@ -36,6 +37,7 @@ mod orders;
 mod page;
 mod recall;
 mod refunds;
+mod revocations;
 mod routes;
 mod sales;
 mod server;

@@ -21,6 +21,7 @@ use crate::{
     events,
     idempotency::IdempotencyKey,
     limits::ORDER_LIFE_S,
+    revocations,
     shop::{Paid, Shop, Stage},
 };
 
@@ -204,8 +205,10 @@ pub fn list(
 }
 
 pub fn cancel(shop: &Shop, books: &Connection, id: &str) -> Result<Order, Error> {
-    if let status @ (Status::Pending | Status::Paid) = get(shop, books, id)?.status {
-        return Err(Error::OrderIs(status.name()));
+    match get(shop, books, id)?.status {
+        status @ (Status::Pending | Status::Paid) => return Err(Error::OrderIs(status.name())),
+        Status::Open => revocations::revoke(books, &revocations::of_order(id))?,
+        Status::Expired | Status::Cancelled => {}
     }
     write(books, "UPDATE orders SET state = 'cancelled' WHERE id = ?", [id])?;
     shop.changes.announce(id);

@@ -15,16 +15,19 @@ use tokio::{
 use tracing::warn;
 
 use crate::{
+    books::{read, write},
     database::distrust,
     error::Error,
     limits::{BATCH_TOKENS_MAX, PATIENCE, RECALLS_AT_ONCE_MAX},
     orders::{self, Order, Status},
+    revocations,
     shop::{Paid, Questions, Shop, Stage, insist},
 };
 
 /// Finds out whether the folder is an old image, finishes a restore of the wallet, and then records which of the `open` orders are paid.
 pub async fn catch_up(shop: &Arc<Shop>, open: Vec<PaymentRequest>) -> Result<(), Error> {
-    if insist("the shop is waiting for the mint", || is_image(shop)).await {
+    let has_missed_restore = shop.with_books(has_missed_restore).await?;
+    if insist("the shop is waiting for the mint", || is_image(shop, has_missed_restore)).await {
         warn!(
             "this folder is an old image of a shop that has gone on. Its API keys are void, and its \
              wallet is now restored. See \"Backups\" in docs/shop.md"
@@ -34,6 +37,7 @@ pub async fn catch_up(shop: &Arc<Shop>, open: Vec<PaymentRequest>) -> Result<(),
         shop.wallet.begin_restore()?;
     }
     insist("the wallet's restore is waiting", || finish_restore(shop)).await;
+    revocations::recall(shop).await?;
     shop.stage.send_replace(Stage::Asking);
     for requests in open.chunks(BATCH_TOKENS_MAX) {
         let payees = Vec::from_iter(requests.iter().map(|it| it.terms().payee));
@@ -143,9 +147,26 @@ pub async fn find(shop: &Shop, payees: &[Payee]) -> Result<Vec<Option<Paid>>, wa
 }
 
 /// An image has the anchors too, so only the ledger can tell. A wallet that is yet to search has no next tags.
-async fn is_image(shop: &Shop) -> Result<bool, wallet::Error> {
+async fn is_image(shop: &Shop, has_missed_restore: bool) -> Result<bool, wallet::Error> {
     let is_searching = shop.wallet.pending()?.iter().any(|it| it.kind == Kind::SEARCHING);
-    Ok(!is_searching && shop.wallet.is_behind(&shop.network()).await?)
+    let (wallet, network) = (&shop.wallet, shop.network());
+    Ok(!is_searching
+        && (has_missed_restore
+            || wallet.is_behind(&network).await?
+            || wallet.is_emptied_elsewhere(&network).await?))
+}
+
+/// Whether a wallet command has read of a restore elsewhere while the shop was stopped.
+fn has_missed_restore(shop: &Shop, books: &Connection) -> Result<bool, Error> {
+    let heard = read(books, "SELECT notice FROM restore_elsewhere", (), |row| row.get(0))?.pop();
+    Ok(shop.wallet.restore_elsewhere()?.is_some_and(|it| Some(Some(it.0)) != heard))
+}
+
+/// A shop that has heard of a restore and sold on is no image.
+pub fn note_restore_elsewhere(shop: &Shop, books: &Connection) -> Result<(), Error> {
+    let query = "INSERT INTO restore_elsewhere VALUES (1, ?1)
+        ON CONFLICT DO UPDATE SET notice = ?1 WHERE notice IS NOT ?1";
+    write(books, query, [shop.wallet.restore_elsewhere()?.map(|it| it.0)]).map(drop)
 }
 
 /// Until its search has ended, the wallet knows neither its money nor its counters.

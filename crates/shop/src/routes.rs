@@ -35,7 +35,7 @@ use crate::{
     limits::{BODY_BYTES_MAX, PATIENCE, TILL_MEMORY_S, WAIT_S_MAX},
     orders::{self, NewOrder, Order, Status},
     page::Page,
-    recall,
+    recall, revocations,
     sales::{self, Days, Sale},
     shop::{Shop, Stage},
     till,
@@ -238,7 +238,8 @@ async fn cancel_order(
     Path(id): Path<String>,
 ) -> Answer<Order> {
     shown_to(role, recall::order(&shop, &id).await?)?;
-    shop.with_books(move |shop, books| orders::cancel(shop, books, &id)).await.map(Json)
+    let order = shop.with_books(move |shop, books| orders::cancel(shop, books, &id)).await?;
+    revocations::until_filed(&shop, revocations::of_order(&order.id)).await.map(|()| Json(order))
 }
 
 async fn qr_code(
@@ -274,7 +275,9 @@ async fn draw_code(shop: Shared, id: Path<String>) -> Result<Response, Error> {
 }
 
 async fn remove_code(State(shop): Shared, Path(id): Path<String>) -> Answer {
-    shop.books.run(move |books| codes::remove(books, &id)).await.map(|()| Json(json!({})))
+    let subject = revocations::of_code(&id);
+    shop.books.run(move |books| codes::remove(books, &id)).await?;
+    revocations::until_filed(&shop, subject).await.map(|()| Json(json!({})))
 }
 
 async fn request_for_code(shop: Shared, id: Path<String>, body: Body) -> Answer {

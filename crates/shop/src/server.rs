@@ -29,7 +29,7 @@ use crate::{
         SPARE_DESCRIPTORS, WEBHOOK_TIMEOUT,
     },
     metrics::Metrics,
-    orders, recall, routes,
+    orders, recall, revocations, routes,
     shop::{Cashier, Changes, Shop, Stage, Ways},
     treasurer,
     webhooks::{self, Webhook},
@@ -89,6 +89,7 @@ async fn run(
         changes: Changes::new(),
         new_transfer: Notify::new(),
         new_event: Notify::new(),
+        new_revocation: Notify::new(),
         metrics: Metrics::new(),
     });
     let (open, pending) = database.transact(|books| {
@@ -106,6 +107,7 @@ async fn run(
     tasks.spawn_on(recall::answer(shop.clone(), questions), for_wallet);
     tasks.spawn_on(treasurer::make_transfers(shop.clone()), for_wallet);
     tasks.spawn_on(treasurer::keep_up(shop.clone()), for_wallet);
+    tasks.spawn_on(revocations::file(shop.clone()), for_wallet);
     if let Some(url) = config.webhook {
         let http = proxy.client_for(url.as_str()).timeout(WEBHOOK_TIMEOUT).build()?;
         tasks.spawn(webhooks::post_events(shop.clone(), Arc::new(Webhook { http, url })));
@@ -191,6 +193,10 @@ fn catch_up_with_wallet(shop: &Shop, books: &Connection) -> Result<(), Error> {
     if is_new && shop.wallet.last_number()? > 0 {
         skip_numbers(books)?;
         orders::find_sweeps(shop, books)?;
+    }
+    // Release 0.5 kept no such note.
+    if is_new || !books.prepare("SELECT 1 FROM restore_elsewhere")?.exists(())? {
+        recall::note_restore_elsewhere(shop, books)?;
     }
     Ok(())
 }

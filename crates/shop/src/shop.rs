@@ -43,6 +43,7 @@ pub struct Shop {
     pub changes: Changes,
     pub new_transfer: Notify,
     pub new_event: Notify,
+    pub new_revocation: Notify,
     pub metrics: Metrics,
 }
 
@@ -147,6 +148,12 @@ impl Shop {
     pub fn keep_amendments(&self) -> Result<(), wallet::Error> {
         self.ways.follow(&self.wallet);
         self.wallet.keep_amendments()
+    }
+
+    /// Whether the wallet has no note, and none on its way. It takes one to file a mark.
+    pub fn holds_nothing(&self) -> Result<bool, Error> {
+        let held = self.wallet.balance()?;
+        Ok([held.spendable, held.pending, held.unconfirmed, held.locked] == [Amount::ZERO; 4])
     }
 
     pub fn has_reached(&self, stage: Stage) -> bool {

@@ -54,6 +54,8 @@ pub struct NewTransfer {
 pub struct Pending {
     pub order: Option<String>,
     pub payment: Payment,
+    /// Whether the shop held nothing when it was asked. It then fails, once there is a note to close its key with.
+    pub is_unfunded: bool,
 }
 
 /// The wallet's last word on one.
@@ -109,19 +111,12 @@ pub async fn create(
 
 /// `None` means that the ledger has not been heard. The treasurer asks it again in any case.
 async fn past_of(shop: &Arc<Shop>, id: &str, order: Option<&str>) -> Result<Option<Past>, Error> {
-    let is_empty = holds_nothing(shop)?;
-    match order {
-        Some(order) => recall::order_to_refund(shop, order).await?,
-        None if !is_empty => return Ok(None),
-        None => {}
-    }
-    let (asker, ids, order) = (shop.clone(), [id.to_owned()], order.map(str::to_owned));
+    let Some(order) = order else { return Ok(None) };
+    recall::order_to_refund(shop, order).await?;
+    let (asker, ids, order) = (shop.clone(), [id.to_owned()], order.to_owned());
     let asked = shop.cashier.threads.spawn(timeout(PATIENCE, async move {
         let network = asker.network();
-        let list = async || match &order {
-            Some(order) => Listed::read(&asker, order).await,
-            None => Ok(Listed::default()),
-        };
+        let list = || Listed::read(&asker, &order);
         let (mut uses, mut refunds) =
             tokio::try_join!(asker.wallet.uses_of(&network, &ids), list())?;
         // A copy may have listed and paid it between the two reads.
@@ -176,23 +171,17 @@ fn insert(
         Err(wallet::Error::KeyReused(_)) => return Err(Error::Reused("Idempotency-Key")),
         found => found?,
     };
-    if paid_before.is_none() && used == KeyUse::Free {
+    let is_new = paid_before.is_none() && used == KeyUse::Free;
+    if is_new {
         shop.wallet.cost_of(&payment)?;
-        // It takes a note to close a key, so such a shop cannot say `failed`.
-        if holds_nothing(shop)? {
-            return Err(refusal(wallet::Error::InsufficientFunds(Amount::ZERO).into()));
-        }
     }
-    let query =
-        "INSERT INTO transfers (id, order_id, amount, recipient, created) VALUES (?, ?, ?, ?, ?)";
-    write(books, query, (id, order, amount.0, payment.to.address(), now_s()))?;
+    // An empty error marks it as unfunded, and shows as none: nobody may rely on it before its key is closed.
+    let error = (is_new && shop.holds_nothing()?).then_some("");
+    let query = "INSERT INTO transfers (id, order_id, amount, recipient, created, error)
+        VALUES (?, ?, ?, ?, ?, ?)";
+    write(books, query, (id, order, amount.0, payment.to.address(), now_s(), error))?;
     shop.new_transfer.notify_one();
     Ok(())
-}
-
-fn holds_nothing(shop: &Shop) -> Result<bool, Error> {
-    let held = shop.wallet.balance()?;
-    Ok([held.spendable, held.pending, held.unconfirmed, held.locked] == [Amount::ZERO; 4])
 }
 
 pub fn get(shop: &Shop, books: &Connection, id: &str) -> Result<Option<Transfer>, Error> {
@@ -216,13 +205,16 @@ pub fn list(
 
 /// Oldest first.
 pub fn pending(books: &Connection) -> Result<Vec<Pending>, Error> {
-    let query = "SELECT id, order_id, amount, recipient FROM transfers WHERE status = 'pending' ORDER BY number";
-    let parse = |(id, order, amount, to): (String, Option<String>, u64, Option<String>)| {
-        Ok(Pending {
-            payment: payment(&id, order.as_deref(), Amount(amount), to.as_deref())?,
-            order,
-        })
-    };
+    let query = "SELECT id, order_id, amount, recipient, error IS NOT NULL FROM transfers
+        WHERE status = 'pending' ORDER BY number";
+    let parse =
+        |(id, order, amount, to, is_unfunded): (String, Option<String>, _, Option<String>, _)| {
+            Ok(Pending {
+                payment: payment(&id, order.as_deref(), Amount(amount), to.as_deref())?,
+                order,
+                is_unfunded,
+            })
+        };
     read(books, query, (), |row| row.try_into())?.into_iter().map(parse).collect()
 }
 

@@ -3,12 +3,12 @@
 //! A program makes a transfer that has failed anew, under another key. Books from a backup may not know that
 //! it has failed, so the shop says `failed` only once the ledger will take no payment under its key.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use harbormint_protocol::{Amount, TrySum};
 use harbormint_wallet::{
-    self as wallet, Doubt, Failure, Kind, Mark, Payment, Progress, Recipient, RedeemStep, Status,
-    Wallet,
+    self as wallet, Doubt, Failure, KeyUse, Kind, Mark, Operation, Payment, Progress, Recipient,
+    RedeemStep, Status, Wallet,
 };
 use tokio::time::{sleep, timeout};
 use tracing::warn;
@@ -16,14 +16,16 @@ use tracing::warn;
 use crate::{
     error::Error,
     limits::{BUSY_PAUSE, MINT_TIMEOUT, RETRY_DELAY, UPKEEP_INTERVAL},
-    refunds,
+    recall, refunds,
     shop::{Shop, Stage},
     transfers::{self, Outcome, Pending},
 };
 
+const NO_NOTE: &str = "the shop holds nothing. It will fail as soon as a note can record that";
+
 /// Makes the pending refunds and payouts, oldest first. One that is held up is tried again after the others.
 pub async fn make_transfers(shop: Arc<Shop>) -> Result<(), Error> {
-    let mut held_up = BTreeSet::new();
+    let mut held_up = BTreeMap::new();
     loop {
         let pending = shop.books.run(transfers::pending).await?;
         shop.metrics.pending_transfers.set(pending.len() as i64);
@@ -33,6 +35,11 @@ pub async fn make_transfers(shop: Arc<Shop>) -> Result<(), Error> {
         }
         let (mut is_reserve_silent, mut is_any_waiting) = (false, false);
         for transfer in pending {
+            let id = transfer.payment.label.key.clone();
+            if held_up.get(&id).is_some_and(|why| why == NO_NOTE) && shop.holds_nothing()? {
+                is_any_waiting = true;
+                continue;
+            }
             let outcome = tokio::select! {
                 biased;
                 // A round waits the reserve out only once. The mint's part of the others is still made.
@@ -44,7 +51,6 @@ pub async fn make_transfers(shop: Arc<Shop>) -> Result<(), Error> {
                 }
                 outcome = make(&shop, &transfer) => outcome,
             };
-            let id = transfer.payment.label.key.clone();
             match outcome.and_then(|it| shop.keep_amendments().map(|()| it).map_err(text)) {
                 Ok(outcome) => {
                     held_up.remove(&id);
@@ -55,7 +61,7 @@ pub async fn make_transfers(shop: Arc<Shop>) -> Result<(), Error> {
                     warn!(id, why, "a refund or payout is waiting");
                     is_reserve_silent |= is_at_reserve(&shop.wallet, &transfer.payment);
                     is_any_waiting = true;
-                    held_up.insert(id);
+                    held_up.insert(id, why);
                 }
             }
         }
@@ -84,10 +90,10 @@ async fn until_at_reserve(wallet: &Wallet, payment: &Payment) {
 async fn until_in_the_way(
     shop: &Shop,
     payment: &Payment,
-    held_up: &BTreeSet<String>,
+    held_up: &BTreeMap<String, String>,
 ) -> Result<(), Error> {
     let may_pass = |Pending { payment, .. }: &Pending| {
-        !matches!(payment.to, Recipient::Reserve(_)) && !held_up.contains(&payment.label.key)
+        !matches!(payment.to, Recipient::Reserve(_)) && !held_up.contains_key(&payment.label.key)
     };
     loop {
         sleep(RETRY_DELAY).await;
@@ -115,6 +121,7 @@ pub async fn keep_up(shop: Arc<Shop>) -> Result<(), Error> {
             if !wallet.read_notices(network).await?.is_empty() {
                 warn!("a restore of the shop's 12 words has moved its money to another device");
             }
+            let _ = shop.with_books(recall::note_restore_elsewhere).await;
             wallet.resume_incoming(network).await?;
             // These may wait for the reserve, which says nothing about the mint. No refund is paid
             // meanwhile, so they are left for later while a transfer is waiting for it.
@@ -139,7 +146,15 @@ async fn make(shop: &Arc<Shop>, transfer: &Pending) -> Result<Outcome, String> {
     let (wallet, payment) = (&shop.wallet, &transfer.payment);
     let keyset = || wallet.federation().active_keyset().id();
     let began_in = keyset();
-    let (code, message, operation) = match pay(shop, transfer).await {
+    if transfer.is_unfunded && is_unused(shop, payment).await.map_err(text)? {
+        if shop.holds_nothing().map_err(text)? {
+            return Err(NO_NOTE.into());
+        }
+        let why = wallet::Error::InsufficientFunds(Amount::ZERO);
+        let message = "the shop held nothing when it was asked".into();
+        return fail(shop, payment, (why.code(), message, None)).await;
+    }
+    let failure = match pay(shop, transfer).await {
         Ok(Progress::Done(done)) => {
             return wallet.token_of(&done).map(|token| Outcome::Done(done, token)).map_err(text);
         }
@@ -168,15 +183,32 @@ async fn make(shop: &Arc<Shop>, transfer: &Pending) -> Result<Outcome, String> {
             return Err(text(why));
         }
     };
-    let mark = Mark { amount: payment.amount, text: code.to_string() };
     // If the mint's keys or fee have changed under it, a new try may well succeed.
-    let is_closed = keyset() == began_in
-        && (wallet.close_key(&shop.network(), &payment.label.key, &mark).await)
-            .map_err(|why| format!("{message}, and its key cannot be closed yet: {why}"))?;
+    if keyset() == began_in { fail(shop, payment, failure).await } else { Err(failure.1) }
+}
+
+/// Closes the key of `payment`, unless something else takes that first.
+async fn fail(
+    shop: &Shop,
+    payment: &Payment,
+    (code, message, operation): (u16, String, Option<Operation>),
+) -> Result<Outcome, String> {
+    let mark = Mark { amount: payment.amount, text: code.to_string() };
+    let is_closed = (shop.wallet.close_key(&shop.network(), &payment.label.key, &mark).await)
+        .map_err(|why| format!("{message}, and its key cannot be closed yet: {why}"))?;
     if is_closed { Ok(Outcome::Failed(code, message, operation)) } else { Err(message) }
 }
 
-async fn pay(shop: &Arc<Shop>, Pending { order, payment }: &Pending) -> Result<Progress, Error> {
+/// Whether no copy of the shop has paid `payment`, or closed its key.
+async fn is_unused(shop: &Shop, payment: &Payment) -> Result<bool, wallet::Error> {
+    let keys = std::slice::from_ref(&payment.label.key);
+    Ok(shop.wallet.uses_of(&shop.network(), keys).await? == [KeyUse::Free])
+}
+
+async fn pay(
+    shop: &Arc<Shop>,
+    Pending { order, payment, .. }: &Pending,
+) -> Result<Progress, Error> {
     let (wallet, network) = (&shop.wallet, shop.network());
     if let Some(order) = order {
         if wallet.paid_before(payment)?.is_none() {

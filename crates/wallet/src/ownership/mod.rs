@@ -4,6 +4,7 @@
 //! since the mint takes each note once. But a payee who is offline would be handed notes that are spent.
 
 pub(crate) mod copies;
+pub(crate) mod images;
 pub(crate) mod losses;
 pub(crate) mod notices;
 pub(crate) mod taken_back;

@@ -1,11 +1,9 @@
 //! Images and backups that the shop's next tags alone do not give away, and keys that were used before them.
 
-use harbormint_known_bug::fails;
-
 use super::{restores::Business, *};
 
 /// Takes an image, lets the shop go on with `later`, and puts the image in its place. The shop is then stopped.
-fn go_back(it: &mut Business, later: impl FnOnce(&mut Business)) {
+pub fn go_back(it: &mut Business, later: impl FnOnce(&mut Business)) {
     // An upkeep that is under way would give the image away.
     it.assert_statement_adds_up();
     it.shop.kill();
@@ -54,6 +52,19 @@ fn an_image_from_before_a_restore_is_noticed() {
     });
     assert_noticed(&mut it, &8500.into());
     assert_eq!(it.transfer("orders/A/refunds", "whole", 2500), "done");
+}
+
+#[test]
+fn an_image_from_before_a_restore_is_noticed_although_a_wallet_command_has_run_on_it() {
+    let mut it = Business::open(0);
+    it.sell("A", 2500);
+    it.back_up();
+    go_back(&mut it, |it| {
+        it.put_back(true);
+        it.sell("B", 6000);
+    });
+    Member(it.shop.folder.join("wallet")).succeeds("check");
+    assert_noticed(&mut it, &8500.into());
 }
 
 #[test]
@@ -151,21 +162,49 @@ fn an_image_from_before_a_payout_of_the_whole_balance_is_noticed() {
         assert_eq!(it.transfer("payouts", "all", all), "done");
     });
     it.shop.restart().unwrap();
-    let shown = it.get("balance");
-    fails(1108, "spendable", || assert!(shown["error"]["code"] == 751, "{shown}"));
+    assert_eq!(it.get("balance")["error"]["code"], 751);
+    it.shop.api.key = it.shop.command("key add owner").unwrap();
+    assert_eq!(it.get("balance")["spendable"], 0);
 }
 
 #[test]
 fn a_payout_that_an_empty_shop_has_refused_is_not_paid_after_a_restore() {
     let mut it = Business::open(0);
     it.back_up();
-    assert_eq!(it.transfer("payouts", "first", 3000), 712);
+    // With no note the shop could not make a failure last, so it tells of none yet.
+    let payout = json!({ "amount": 3000, "to": it.to });
+    let first = it.shop.api.post("/v1/payouts", Some("first"), &payout).unwrap();
+    assert!(first["status"] == "pending" && first["error"].is_null(), "{first}");
+    it.shop.restart().unwrap();
     it.sell("A", 10_000);
+    let first = it.post("payouts", "first", &payout);
+    assert!(first["status"] == "failed" && first["error"]["code"] == 712, "{first}");
     assert_eq!(it.transfer("payouts", "second", 3000), "done");
     it.put_back(false);
-    it.transfer("payouts", "first", 3000);
-    let paid = it.paid_out();
-    fails(1109, "6000", || assert_eq!(paid, 3000));
+    assert_eq!(it.transfer("payouts", "first", 3000), "failed");
+    assert_eq!(it.transfer("payouts", "rest", 7000), "done");
+    // An empty shop still finds how each has ended.
+    it.put_back(false);
+    assert_eq!(it.transfer("payouts", "first", 3000), "failed");
+    assert_eq!(it.transfer("payouts", "second", 3000), "done");
+    assert_eq!(it.paid_out(), 10_000);
+}
+
+#[test]
+fn a_refund_that_an_empty_shop_cannot_pay_fails_with_the_next_sale() {
+    let mut it = Business::open(0);
+    it.sell("A", 1000);
+    assert_eq!(it.transfer("payouts", "all", 1000), "done");
+    it.back_up();
+    let all = json!({ "all": true });
+    let first = it.shop.api.post("/v1/orders/A/refunds", Some("first"), &all).unwrap();
+    assert_eq!(first["status"], "pending", "{first}");
+    it.sell("B", 5000);
+    for _ in 0..2 {
+        assert_eq!(it.post("orders/A/refunds", "first", &all)["error"]["code"], 712);
+        assert_eq!(it.get("orders/A")["refunded"], 0);
+        it.put_back(false);
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod going_back;
 mod idle_image;
 mod open_bugs;
 mod restores;
+mod revocations;
 mod seeded_day;
 mod stall;
 mod webhooks;
@@ -142,9 +143,6 @@ fn a_sale_is_announced_until_it_is_heard_and_can_be_refunded_and_paid_out() {
     assert!(too_much["status"] == "failed" && too_much["error"]["code"] == 712, "{too_much}");
     assert_eq!(settled(|| api.post("/v1/payouts", Some("out"), &all))["status"], "done");
     assert_eq!(bob.succeeds("account")["amount"], 1000);
-    // With no note the shop could not make a failure last, so it makes no refund at all.
-    let unaffordable = refund(Some("c"), json!({ "all": true }));
-    assert!(unaffordable["id"].is_null() && unaffordable["error"]["code"] == 712);
     assert_eq!(api.get("/v1/orders?status=paid").unwrap()["data"][0]["refunded"], 250);
 
     let described = api.get("/openapi.json").unwrap();

@@ -1,0 +1,179 @@
+//! What the shop has taken back stays so in older books: a cancelled order, a removed code or API key.
+//!
+//! Each such *subject* has a list of marks in the ledger, and the last says whether it is revoked. A mark
+//! costs a fee and a request, so an order or a code gets one only if a backup could bring it back.
+//! A backup voids all keys anyway, so a key's mark is never read. It only gives an older image away.
+
+use std::sync::Arc;
+
+use harbormint_protocol::Amount;
+use harbormint_wallet::{self as wallet, KeyUse, Mark};
+use rusqlite::Connection;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tracing::warn;
+
+use crate::{
+    books::{id_from, read, write},
+    error::Error,
+    limits::{BATCH_TOKENS_MAX, PATIENCE, RETRY_DELAY, REVOCATIONS_MAX},
+    shop::{Shop, Stage, insist},
+};
+
+/// The subjects that can take a payment.
+const LIVE: &str = "SELECT 'order ' || id FROM orders WHERE state IN ('open', 'pending')
+    UNION ALL SELECT 'code ' || id FROM codes";
+
+const REVOKED: &str = "revoked";
+
+pub fn of_order(id: &str) -> String {
+    format!("order {id}")
+}
+
+pub fn of_code(id: &str) -> String {
+    format!("code {id}")
+}
+
+/// Call it before each backup, which then knows what to ask about too.
+pub fn note_backup(books: &Connection) -> rusqlite::Result<()> {
+    books.execute_batch(&format!(
+        "DELETE FROM revocable WHERE due IS NULL AND subject LIKE 'order %' AND subject NOT IN ({LIVE});
+         INSERT INTO revocable SELECT *, {REVOCATIONS_MAX}, NULL FROM ({LIVE}) WHERE TRUE
+         ON CONFLICT DO UPDATE SET marks_left = {REVOCATIONS_MAX}"
+    ))
+}
+
+pub fn is_in_backup(books: &Connection, subject: &str) -> Result<bool, Error> {
+    Ok(books.prepare_cached("SELECT 1 FROM revocable WHERE subject = ?")?.exists([subject])?)
+}
+
+pub fn revoke(books: &Connection, subject: &str) -> Result<(), Error> {
+    let query = "UPDATE revocable SET due = iif(marks_left > 0, 'revoked', NULL),
+        marks_left = max(0, marks_left - 1) WHERE subject = ?";
+    write(books, query, [subject]).and_then(|_| forget_if_idle(books, subject))
+}
+
+pub fn revoke_key(books: &Connection) -> Result<(), Error> {
+    let subject = format!("key {:032x}", rand::random::<u128>());
+    write(books, "INSERT INTO revocable VALUES (?, 0, 'revoked')", [subject]).map(drop)
+}
+
+/// For a code, which may have been removed before under the same id.
+pub fn grant(books: &Connection, subject: &str) -> Result<(), Error> {
+    let query =
+        "INSERT INTO revocable VALUES (?, 0, 'granted') ON CONFLICT DO UPDATE SET due = 'granted'";
+    write(books, query, [subject]).map(drop)
+}
+
+fn forget_if_idle(books: &Connection, subject: &str) -> Result<(), Error> {
+    let query = "DELETE FROM revocable WHERE subject = ? AND marks_left = 0 AND due IS NULL";
+    write(books, query, [subject]).map(drop)
+}
+
+/// Waits for the mark of `subject`, if one is due and can be filed. The books have it in any case.
+pub async fn until_filed(shop: &Arc<Shop>, subject: String) -> Result<(), Error> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let (change, own) = (shop.changes.next(&subject), subject.clone());
+        let is_due = shop.with_books(move |shop, books| {
+            let query = "SELECT 1 FROM revocable WHERE subject = ? AND due IS NOT NULL";
+            Ok(books.prepare_cached(query)?.exists([own])? && !shop.holds_nothing()?)
+        });
+        if !is_due.await? {
+            return Ok(());
+        }
+        shop.new_revocation.notify_one();
+        if timeout_at(deadline, change).await.is_err() {
+            return Ok(());
+        }
+    }
+}
+
+/// Files the marks that are due. It also looks unasked, since another process removes keys.
+pub async fn file(shop: Arc<Shop>) -> Result<(), Error> {
+    shop.wait_for(Stage::Current).await;
+    loop {
+        let query = "SELECT subject, due FROM revocable WHERE due IS NOT NULL";
+        let due = shop.books.run(|books| read(books, query, (), |row| row.try_into()));
+        let due: Vec<(String, String)> = due.await?;
+        for (subject, text) in due {
+            if shop.holds_nothing()? {
+                break;
+            }
+            if let Err(error) = mark(&shop, &subject, &text).await {
+                warn!(%error, subject, "a cancellation or a removal is not in the ledger yet");
+                sleep(RETRY_DELAY).await;
+                break;
+            }
+            let filed = shop.with_books(move |shop, books| {
+                shop.changes.announce(&subject);
+                let query = "UPDATE revocable SET due = NULL WHERE subject = ? AND due = ?";
+                write(books, query, [&subject, &text]).and_then(|_| forget_if_idle(books, &subject))
+            });
+            filed.await?;
+        }
+        let _ = timeout(RETRY_DELAY, shop.new_revocation.notified()).await;
+    }
+}
+
+/// Cancels the orders and removes the codes that later books have.
+pub async fn recall(shop: &Arc<Shop>) -> Result<(), Error> {
+    let query = format!("SELECT subject FROM revocable WHERE due IS NULL AND subject IN ({LIVE})");
+    let live = shop.books.run(move |books| read(books, &query, (), |row| row.get(0)));
+    let live: Vec<String> = live.await?;
+    for subjects in live.chunks(BATCH_TOKENS_MAX) {
+        let revoked = insist("the shop is waiting for the mint", || revoked_among(shop, subjects));
+        let revoked = revoked.await;
+        let ended = shop.books.run(move |books| {
+            for subject in revoked {
+                // A code may have been made again meanwhile.
+                let query = "SELECT 1 FROM revocable WHERE subject = ? AND due IS NULL";
+                let is_as_before = books.prepare_cached(query)?.exists([&subject])?;
+                let (query, id) = match subject.split_once(' ').filter(|_| is_as_before) {
+                    Some(("code", id)) => ("DELETE FROM codes WHERE id = ?", id),
+                    Some((_, id)) => (
+                        "UPDATE orders SET state = 'cancelled' WHERE id = ? AND state = 'open'",
+                        id,
+                    ),
+                    None => continue,
+                };
+                write(books, query, [id])?;
+            }
+            Ok(())
+        });
+        ended.await?;
+    }
+    Ok(())
+}
+
+async fn revoked_among(shop: &Shop, subjects: &[String]) -> Result<Vec<String>, wallet::Error> {
+    let (network, keys) = (shop.network(), Vec::from_iter(subjects.iter().map(|it| key_of(it))));
+    let (uses, mut revoked) = (shop.wallet.uses_of(&network, &keys).await?, Vec::new());
+    for ((subject, key), used) in subjects.iter().zip(&keys).zip(uses) {
+        if used != KeyUse::Free && is_revoked(&shop.wallet.marks(&network, key).await?) {
+            revoked.push(subject.clone());
+        }
+    }
+    Ok(revoked)
+}
+
+/// Sees to it that the ledger says `text` of `subject`.
+async fn mark(shop: &Shop, subject: &str, text: &str) -> Result<(), wallet::Error> {
+    let (key, mark) = (key_of(subject), Mark { amount: Amount::ZERO, text: text.into() });
+    loop {
+        let network = shop.network();
+        let marks = shop.wallet.marks(&network, &key).await?;
+        if is_revoked(&marks) == (text == REVOKED)
+            || shop.wallet.add_mark(&network, (&key, marks.len() as u32), &mark).await?
+        {
+            return shop.keep_amendments();
+        }
+    }
+}
+
+fn is_revoked(marks: &[Mark]) -> bool {
+    marks.last().is_some_and(|it| it.text == REVOKED)
+}
+
+fn key_of(subject: &str) -> String {
+    id_from("revocable", &subject)
+}
