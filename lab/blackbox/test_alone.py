@@ -7,7 +7,6 @@ import subprocess
 from contextlib import closing
 from pathlib import Path
 
-from known_bug import fails
 from test_town import InTown
 from upgrade.mint import GUARDIANS, RESERVE, until
 from upgrade.town import IBAN, IBANS
@@ -36,16 +35,45 @@ class Alone(InTown):
     def close_the_mint(self) -> None:
         self.mint.kill(*(f"guardian-{number}" for number in AWAY))
 
-    def go_back_after_it_is_mirrored(self) -> None:
+    def open_the_mint(self, away: range = AWAY) -> None:
+        for number in away:
+            self.mint.start_guardian(number)
+        self.mint.await_ready(GUARDIANS)
+
+    def until_mirrored(self) -> None:
         own = self.folder / "data/reserve/reserve.sqlite"
         copy = self.folder / "data/guardian-0/mirror/log.sqlite"
         until("a guardian has it", lambda: newest_record(copy) == newest_record(own))
+
+    def until_outdated(self) -> None:
+        status = f"/status?nonce={'00' * 32}"
+        until("it is outdated", lambda: b"outdated" in (self.mint.get(RESERVE, status) or b""))
+
+    def go_back_after_it_is_mirrored(self) -> None:
+        self.until_mirrored()
         self.start_image()
-        for number in AWAY:
-            self.mint.start_guardian(number)
-        self.mint.await_ready(GUARDIANS)
-        self.town.keeper("bank", IBAN, "--name=Another Name")
-        until("the guardian has the image's log", lambda: newest_record(copy) == newest_record(own))
+        self.open_the_mint()
+        self.until_outdated()
+
+    def confirm(self) -> None:
+        self.mint.kill("reserve")
+        self.mint.run("reserve", "confirm", "--data=data/reserve")
+        self.mint.start_reserve()
+
+    def restore(self, backup: str) -> None:
+        self.mint.kill("reserve")
+        shutil.rmtree(self.folder / "data/reserve")
+        options = ["--data=data/reserve", f"--witness={self.mint.federation}"]
+        self.mint.run("reserve", "restore", f"papers/{backup}.backup", *options)
+        self.mint.run("reserve", "confirm", "--data=data/reserve")
+        self.mint.start_reserve()
+
+    def credit_alone(self) -> str:
+        """Returns what `go-alone` has said."""
+        said = self.town.keeper("go-alone")
+        address = self.town.ada("account")["address"]
+        self.town.keeper("credit", address, "50.00", "--reference=alone")
+        return said
 
     def test_an_image_does_not_export_again_what_was_exported_alone(self) -> None:
         self.town.keeper("resume-exports", *EXPORTS)
@@ -55,6 +83,9 @@ class Alone(InTown):
         self.town.keeper("resume-exports", *EXPORTS)
         (self.folder / "monday.xml").write_text(self.town.keeper("export", "monday"))
         self.go_back_after_it_is_mirrored()
+        self.confirm()
+        self.town.keeper("bank", IBAN, "--name=Another Name")
+        self.until_mirrored()
         with self.assertRaisesRegex(AssertionError, "resume-exports"):
             self.town.keeper("export", "tuesday")
         self.town.keeper("resume-exports", "monday.xml")
@@ -62,22 +93,44 @@ class Alone(InTown):
             self.town.keeper("export", "tuesday")
 
     def test_an_image_does_not_erase_a_credit_that_was_made_alone(self) -> None:
-        address = self.town.ada("account")["address"]
         self.take_image()
         self.close_the_mint()
-        self.town.keeper("go-alone")
-        self.town.keeper("credit", address, "50.00", "--reference=alone")
+        self.assertIn("no spare log", self.credit_alone())
         self.go_back_after_it_is_mirrored()
-        with fails(1041, "1000 != 6000", self.id()):
-            self.assertEqual(self.town.ada("account")["amount"], 6000)
+        self.mint.kill("reserve")
+        self.mint.start_reserve()
+        with self.assertRaisesRegex(AssertionError, "this folder lacks"):
+            self.town.keeper("go-alone")
+        self.restore("late")
+        self.assertEqual(self.town.ada("account")["amount"], 6000)
+
+    def test_a_guardian_that_waits_for_the_mint_stores_what_is_entered_alone(self) -> None:
+        self.until_mirrored()
+        self.mint.kill(*(f"guardian-{number}" for number in GUARDIANS))
+        self.mint.start_guardian(0)
+        self.credit_alone()
+        self.until_mirrored()
+
+    def test_what_is_entered_with_no_guardian_up_outlasts_an_image_and_the_disk(self) -> None:
+        self.mint.run("reserve", "backup", "papers/monday.backup", "--data=data/reserve")
+        self.take_image()
+        self.town.keeper("bank", IBAN, "--name=Another Name")
+        self.mint.run("reserve", "backup", "papers/tuesday.backup", "--data=data/reserve")
+        self.mint.kill(*(f"guardian-{number}" for number in GUARDIANS))
+        self.assertIn("It copies each entry", self.credit_alone())
+        self.start_image()
+        self.until_outdated()
+        self.open_the_mint(GUARDIANS)
+        # The spare log begins after the later backup, and the mirror has what lies between.
+        self.restore("monday")
+        self.assertEqual(self.town.ada("account")["amount"], 6000)
 
     def test_a_refused_credit_adds_nothing_to_the_log_of_an_outdated_folder(self) -> None:
         address = self.town.ada("account")["address"]
         self.take_image()
         self.town.keeper("credit", address, "1.00", "--reference=first")
         self.start_image()
-        status = f"/status?nonce={'00' * 32}"
-        until("it is outdated", lambda: b"outdated" in (self.mint.get(RESERVE, status) or b""))
+        self.until_outdated()
         before = newest_record(self.folder / "data/reserve/reserve.sqlite")
         with self.assertRaises(AssertionError):
             self.town.keeper("credit", address, "2.00", "--reference=second")

@@ -83,7 +83,12 @@ impl Store {
         let setup = Setup { reserve: setup.reserve.apart(), ..setup.clone() };
         context.spawn(async move |clock| {
             // Until then the folder may be another's, or one that an earlier release must still open.
-            while !setup.controls.monitor().permissions().may_testify() {
+            // A copy in a folder that has proved its own goes on while the mint is closed, since a
+            // reserve that is alone has few others.
+            let monitor = setup.controls.monitor();
+            while !(monitor.permissions().may_testify()
+                || monitor.ledger().is_some() && self.exists())
+            {
                 clock.sleep(RESERVE_RETRY_INTERVAL).await;
             }
             // The mirror must not take the room with which the guardian stays in the federation.
@@ -129,6 +134,14 @@ impl Store {
         back: &mut u64,
         is_short: bool,
     ) -> Result<Option<Head>, Failure> {
+        // The reserve may have started anew, and this may be the only sign of what it had entered alone.
+        if (held.is_none() || *back > 0)
+            && self.exists()
+            && let Ok(Some(last)) = self.with(|log| log.last()).await
+        {
+            // A reserve of release 0.5 does not know this call.
+            _ = setup.reserve.long_poll("/mirror/last", encode(&last)).await;
+        }
         let held = match held {
             Some(held) => held,
             None if self.exists() => self.with(|log| log.head()).await.unwrap_or_default(),

@@ -12,7 +12,7 @@ mod record;
 pub mod wire;
 
 pub use log::Log;
-pub use record::{Head, Header, Record};
+pub use record::{Head, Header, Record, Spell};
 
 /// What one record may hold before it is compressed. A larger commit takes several.
 pub const RECORD_BYTES_MAX: usize = 256 << 10;

@@ -30,6 +30,10 @@ pub struct Header {
     pub journal_length: u64,
 }
 
+/// Names one time for which the reserve has answered alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Spell(pub [u8; 8]);
+
 /// Some of a commit's changes, which only the holder of the reserve's key can read or write.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Record {
@@ -42,7 +46,22 @@ pub struct Record {
 impl Record {
     /// Compresses and seals `contents`.
     pub fn seal(key: &SigningKey, header: Header, contents: &[u8]) -> Self {
-        let (salt, compressed) = (rand::random(), lz4_flex::block::compress_prepend_size(contents));
+        Self::seal_in(None, key, header, contents)
+    }
+
+    /// The same, for a reserve that may be alone. Half of the salt then hides the spell and 8 zeros.
+    pub fn seal_in(
+        spell: Option<Spell>,
+        key: &SigningKey,
+        header: Header,
+        contents: &[u8],
+    ) -> Self {
+        let mut salt: [u8; 32] = rand::random();
+        if let Some(Spell(spell)) = spell {
+            salt[16..].copy_from_slice(&[spell, [0; 8]].concat());
+            salt = mask(key, salt);
+        }
+        let compressed = lz4_flex::block::compress_prepend_size(contents);
         let payload = Payload { msg: &compressed, aad: &encode(&header) };
         let sealed = cipher(key, salt).encrypt(&Nonce::default(), payload);
         Self { header, salt, sealed: sealed.expect("a record is far below the cipher's limit") }
@@ -53,6 +72,12 @@ impl Record {
         let payload = Payload { msg: &self.sealed, aad: &encode(&self.header) };
         let compressed = cipher(key, self.salt).decrypt(&Nonce::default(), payload).ok()?;
         lz4_flex::block::decompress_size_prepended(&compressed).ok()
+    }
+
+    /// The spell in which it was made, if any. It can be believed once [`Self::open`] has succeeded.
+    pub fn spell(&self, key: &SigningKey) -> Option<Spell> {
+        let salt = mask(key, self.salt);
+        salt.strip_suffix(&[0; 8])?.last_chunk().copied().map(Spell)
     }
 
     /// What the next record names.
@@ -67,6 +92,13 @@ impl Record {
     }
 }
 
+/// Hides the second half of `salt` under the first, or shows it again.
+fn mask(key: &SigningKey, mut salt: [u8; 32]) -> [u8; 32] {
+    let pad = hash("harbormint/1/mirror/spell", &(key.seed(), &salt[..16])).0;
+    salt[16..].iter_mut().zip(pad).for_each(|(byte, pad)| *byte ^= pad);
+    salt
+}
+
 /// Each record has a key of its own, so no nonce is used twice even if the reserve goes back.
 fn cipher(key: &SigningKey, salt: [u8; 32]) -> ChaCha20Poly1305 {
     ChaCha20Poly1305::new(&hash("harbormint/1/mirror/key", &(key.seed(), salt)).0.into())
@@ -77,6 +109,16 @@ mod tests {
     use harbormint_protocol::decode;
 
     use super::*;
+
+    #[test]
+    fn only_the_key_tells_in_which_spell_a_record_was_made() {
+        let [key, other] = [1, 2].map(|it| SigningKey::from_seed([it; 32]));
+        for spell in [None, Some(Spell([7; 8]))] {
+            let record = Record::seal_in(spell, &key, Header::default(), b"a");
+            assert_eq!((record.spell(&key), record.spell(&other)), (spell, None));
+            assert_eq!(record.open(&key).unwrap(), b"a");
+        }
+    }
 
     #[test]
     fn a_record_shows_nothing_and_opens_only_unchanged_and_with_its_key() {

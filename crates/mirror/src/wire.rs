@@ -1,8 +1,9 @@
-//! The two calls. Their bodies are Borsh, since hex would double them.
+//! The calls. Their bodies are Borsh, since hex would double them.
 //!
 //! | call | of | at | body | answer |
 //! |---|---|---|---|---|
 //! | `POST /mints/{mint}/mirror` | a guardian | the reserve | a guardian's key, and its signed [`Poll`] | a signed [`Offer`] |
+//! | `POST /mirror/last` | a guardian | the reserve | its newest [`Record`] | nothing |
 //! | `POST /mirror` | `reserve restore` | a guardian | a signed [`Fetch`] | a list of records |
 //! | the same | a guardian | a peer | its key, and its signed [`Fetch`] | the same |
 

@@ -20,7 +20,10 @@ use zeroize::Zeroizing;
 use crate::{
     book::Book,
     folder::{self, DATABASE, commits_in, read_key, read_only, save_identity},
-    mirror::replay::{self, Heard},
+    mirror::{
+        replay::{self, Heard},
+        spare::SpareLog,
+    },
 };
 
 /// A file in the folder, which each backup writes anew with [`last_record`].
@@ -53,6 +56,7 @@ pub fn back_up(folder: &Path, file: &Path) -> io::Result<u64> {
     let length = journal_length(&copy)?;
     let has_log = copy.table_exists(None, "mirror").map_err(io::Error::other)?;
     let head = has_log.then(|| Log(&copy).head()).transpose().map_err(io::Error::other)?;
+    let spare = SpareLog::beside(draft.path(), &key.public())?;
     draft.finish(move |old, _| {
         if !key_in(old).is_ok_and(|it| it.public() == key.public()) {
             return Err(io::Error::other("that file exists, and is no backup of this reserve"));
@@ -69,7 +73,7 @@ pub fn back_up(folder: &Path, file: &Path) -> io::Result<u64> {
     stamp.as_file().set_permissions(Permissions::from_mode(0o644))?;
     fs::write(&stamp, head.unwrap_or_default().number.to_string())?;
     stamp.persist(folder.join(STAMP))?;
-    Ok(length)
+    spare.assign_to(folder).map(|()| length)
 }
 
 /// A reserve's folder on its way from a backup. It has no database until this is finished.
@@ -80,10 +84,11 @@ pub struct Restoration {
     draft: TempPath,
     folder: PathBuf,
     commits: u64,
+    spare: SpareLog,
 }
 
 impl Restoration {
-    /// Checks and copies the backup. It replaces no database.
+    /// Checks and copies the backup, with what the spare log beside it adds. It replaces no database.
     pub fn begin(file: &Path, folder: &Path) -> io::Result<Self> {
         let (key, commits) = (key_in(file)?, commits_in(file)?);
         let wal = folder.join(format!("{DATABASE}-wal"));
@@ -111,7 +116,9 @@ impl Restoration {
         let book = Book::open(copy, key, Terms::default(), 0)?;
         // A draft needs no log beside it.
         book.tables.0.pragma_update(None, "journal_mode", "MEMORY").map_err(io::Error::other)?;
-        Ok(Self { book, draft, folder: folder.into(), commits })
+        let spare = SpareLog::beside(file, &book.identity.public())?;
+        spare.replay(&book.tables.0, &book.identity)?;
+        Ok(Self { book, draft, folder: folder.into(), commits, spare })
     }
 
     /// The `named` mint, or else the first that had an account, with the amendments in the backup.
@@ -139,9 +146,22 @@ impl Restoration {
         replay::catch_up(&self.book.tables.0, &self.book.identity, mint, false).await
     }
 
+    /// Adds what the spare log has beyond the mirror. Returns whether it has entries that must be left out.
+    pub fn add_spare_log(&mut self) -> io::Result<bool> {
+        let (book, database) = (&self.book, &self.book.tables.0);
+        self.spare.replay(database, &book.identity)?;
+        let compare = || {
+            // The backup may be of a folder that lacked what this one has.
+            database.execute("DELETE FROM missed_spells WHERE NOT is_given_up", ())?;
+            let is_left_out = book.compare_with_spare(&self.spare)?;
+            book.give_up_missed_entries().map(|()| is_left_out)
+        };
+        compare().map_err(io::Error::other)
+    }
+
     /// Checks the database and puts it in place. Returns its journal's length.
     pub fn finish(self) -> io::Result<u64> {
-        let Self { book, draft, folder, commits } = self;
+        let Self { book, draft, folder, commits, .. } = self;
         let database = &book.tables.0;
         database
             .execute("UPDATE reserve SET commits = max(commits, ?)", [commits])

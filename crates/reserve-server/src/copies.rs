@@ -175,6 +175,7 @@ impl Book {
 
     /// Takes this folder for the original from now on.
     pub fn vouch(&self) -> Result<()> {
+        self.give_up_missed_entries()?;
         self.tables.set_copy(false)
     }
 }

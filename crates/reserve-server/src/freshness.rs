@@ -69,6 +69,8 @@ struct Reports {
     returned: BTreeSet<GuardianId>,
     /// The generation of each guardian's last pin that the journal extends.
     generations: BTreeMap<GuardianId, Option<Digest>>,
+    /// Whether the folder lacks [entries that were made alone](crate::mirror::alone). No report changes that.
+    misses_entries: bool,
 }
 
 /// Whose word the journal stands on. While this stays the same, it has lost nothing that guardians had pinned.
@@ -102,8 +104,11 @@ impl FreshnessSources {
         let reports = |mint: &Federation| {
             let (cursor, federation) =
                 (ReserveCursor::new(mint.n(), mint.t()), mint.at_this_size());
-            let (has_links_at, returned, generations) = Default::default();
-            (mint.id(), Reports { cursor, federation, has_links_at, returned, generations })
+            let (has_links_at, returned, generations, misses_entries) = Default::default();
+            (
+                mint.id(),
+                Reports { cursor, federation, has_links_at, returned, generations, misses_entries },
+            )
         };
         let witness = named.or(mints.first().map(Federation::id));
         let mints = BTreeMap::from_iter(
@@ -160,6 +165,26 @@ impl FreshnessSources {
         self.mints.get(&FederationId(payee.0)).is_none_or(|reports| {
             self.standing() == Standing::Confirmed && reports.borrow().has_links(self.uptime.now())
         })
+    }
+
+    /// Has the folder count as outdated for the rest of this run.
+    pub fn miss_entries(&self) {
+        let Some(witness) = self.witness else { return };
+        self.mints[&witness].send_if_modified(|reports| {
+            if std::mem::replace(&mut reports.misses_entries, true) {
+                return false;
+            }
+            let Reports { cursor, federation, .. } = reports;
+            *cursor = ReserveCursor::new(federation.n(), federation.t());
+            let ahead = Comparison { era: EraOrder::Same, pinned: None };
+            (0..federation.n()).for_each(|guardian| cursor.hear(guardian, ahead));
+            tracing::error!(
+                "this folder lacks entries that the reserve has made alone. Start the newest \
+                 folder, or see \"Restoring a backup\" in docs/reserve.md. To give those entries \
+                 up, stop the reserve and run `harbormint reserve confirm`"
+            );
+            true
+        });
     }
 
     fn ask_for_pin(&self, length: u64) {
@@ -277,7 +302,7 @@ impl Desk {
             let compared = desk.work(move |book| book.compare(mint, &cursor), ()).await;
             let Ok((comparison, has_links)) = compared else { return };
             desk.witnesses.change(mint, |reports| {
-                if signers.is_outgrown() {
+                if signers.is_outgrown() || reports.misses_entries {
                     return;
                 } else if reports.federation.statement_domain() != signers.statement_domain() {
                     reports.cursor.resize(signers.n(), signers.t());
@@ -363,6 +388,14 @@ async fn go_alone(
             it.cursor.go_alone(word.length);
             it.returned.clear();
         });
+    }
+    // Entries that were waiting for a pin can be told now, so a record of this spell must follow them.
+    if desk.witnesses.standing() == Standing::Alone {
+        let record = |book: &mut Book| {
+            book.recorder.iter_mut().for_each(|it| it.is_due = true);
+            Ok(())
+        };
+        desk.work(record, ()).await?;
     }
     Ok(Json(()))
 }

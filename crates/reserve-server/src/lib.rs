@@ -36,7 +36,7 @@ use harbormint_protocol::{Federation, Unit};
 pub use backup::{Restoration, back_up};
 pub use folder::{confirm, identity, read_key, registered_mints, save_identity};
 pub use local::LocalReserve;
-pub use mirror::replay::Heard;
+pub use mirror::{replay::Heard, spare::SpareLog};
 pub use server::{Config, serve, serve_on};
 
 /// What the amounts at a reserve with these mints are counted in, if they all have one unit.

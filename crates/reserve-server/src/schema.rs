@@ -4,7 +4,7 @@ use harbormint_crypto::ed25519::PublicKey;
 use rusqlite::{Connection, Result};
 
 use crate::{
-    arrears, bank, board, chain, copies, recorded_tips, refusals,
+    arrears, bank, board, chain, copies, mirror, recorded_tips, refusals,
     tables::{Tables, decoded},
 };
 
@@ -28,16 +28,19 @@ const PARTS: &[&str] = &[
     bank::statement::SCHEMA,
     bank::teller::SCHEMA,
     harbormint_mirror::Log::SCHEMA,
+    mirror::alone::SCHEMA,
 ];
 
 /// A full delivery of payouts changes about 50 MiB of pages. The cache and the write-ahead log take
-/// 128 MiB each, so that no page is written twice for one commit.
+/// 128 MiB each, so that no page is written twice for one commit. Triggers give each statement a journal
+/// of its own, which need not go to a file.
 const PRAGMAS: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;
     PRAGMA cache_size = -131072;
     PRAGMA wal_autocheckpoint = 32768;
+    PRAGMA temp_store = MEMORY;
 ";
 
 const BOOK: &str = "

@@ -21,7 +21,7 @@ use harbormint_protocol::{
     Account, Bulletin, Federation, FederationId, Nonce, Paid, Receipt, TransferId,
 };
 use harbormint_reserve::{
-    Adjustment, Error, Holdings, Inquiry, Page, Pass, Rejection, SignedTransfer, Terms,
+    Adjustment, Error, Holdings, Inquiry, Page, Pass, Rejection, SignedTransfer, Standing, Terms,
     limits::{
         BODY_BYTES_MAX, BOOK_TIME_PER_SECOND, CALLS_PER_COMMIT_MAX, CALLS_WAITING_MAX,
         CONNECTIONS_MAX, HELD_BYTES_MAX, HTTP_THREADS, HTTP_TIME_PER_SECOND, INQUIRY_TRANSFERS_MAX,
@@ -53,7 +53,7 @@ use crate::{
     freshness::{FreshnessSources, Hold},
     merit::Known,
     metrics::Metrics,
-    mirror::server::Mirror,
+    mirror::{alone::SpareWriter, server::Mirror, spare::SpareLog},
     price,
     verdicts::Authorized,
 };
@@ -123,7 +123,14 @@ async fn run(
     }
 
     let mints = book.tables.mints().map_err(io::Error::other)?;
-    let witnesses = FreshnessSources::new(&mints, witness)?;
+    let witnesses = Arc::new(FreshnessSources::new(&mints, witness)?);
+    let compare = |book: &mut Book| {
+        SpareLog::of(&folder).map(|it| book.compare_with_spare(&it)).transpose()?;
+        book.misses_entries()
+    };
+    if anchorage.transact(&mut book, compare)? {
+        witnesses.miss_entries();
+    }
     let mints = book.federations().map(Federation::share).collect();
     let (calls, waiting) = mpsc::channel(CALLS_WAITING_MAX);
     let metrics = Arc::new(Metrics::new());
@@ -133,10 +140,10 @@ async fn run(
         ready(response)
     };
     let mirror = Arc::new(Mirror::new(&folder, &book)?);
-    let written = mirror.clone();
+    let (written, standing, spare) = (mirror.clone(), witnesses.clone(), SpareWriter::new(&folder));
     let keeper = tokio::task::spawn_blocking(move || {
         let _lock = lock;
-        keep(book, &anchorage, watermark, waiting, &commits, &written)
+        keep(book, &anchorage, watermark, waiting, &commits, (&written, spare), &standing)
     });
     let (run, key) = (Nonce(rand::random()), identity.public());
     let desk =
@@ -163,6 +170,7 @@ async fn run(
         .merge(crate::board::routes())
         .merge(crate::freshness::routes())
         .merge(crate::mirror::server::routes())
+        .merge(crate::mirror::alone::routes())
         .layer(middleware::from_fn_with_state(desk.clone(), recognise))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .layer(middleware::map_response(count))
@@ -202,7 +210,7 @@ pub(crate) struct Desk {
     pub run: Nonce,
     /// Guardians' signatures are checked here, to spare the book's one thread.
     pub mints: Vec<Federation>,
-    pub witnesses: FreshnessSources,
+    pub witnesses: Arc<FreshnessSources>,
     pub mirror: Arc<Mirror>,
     calls: mpsc::Sender<Call>,
     pub known: Known,
@@ -231,7 +239,8 @@ fn keep(
     mut watermark: Watermark,
     mut waiting: mpsc::Receiver<Call>,
     metrics: &Metrics,
-    mirror: &Mirror,
+    (mirror, mut spare): (&Mirror, SpareWriter),
+    witnesses: &FreshnessSources,
 ) -> io::Result<()> {
     let mut calls = Vec::new();
     while waiting.blocking_recv_many(&mut calls, CALLS_PER_COMMIT_MAX) > 0 {
@@ -242,11 +251,15 @@ fn keep(
             if book.tables.length() > length {
                 book.tables.date_new_lines()?;
             }
+            if let Some(recorder) = &mut book.recorder {
+                recorder.set_alone(witnesses.standing() == Standing::Alone);
+            }
             Ok(tells)
         };
         let tells: Vec<Tell> = anchorage.transact(&mut book, work)?;
         watermark.raise(anchorage.anchored_commits())?;
         mirror.note_commit(&book)?;
+        spare.note_commit(&book);
         metrics.count_commit(began.elapsed());
         tells.into_iter().for_each(|tell| tell());
     }

@@ -10,7 +10,7 @@ use harbormint_protocol::{Address, Federation, Invite, Nonce, Unit};
 use harbormint_reserve::{
     Adjustment, Direction, Error, Keeper, Refusal, Rejection, Standing, Status,
 };
-use harbormint_reserve_server::{read_key, registered_mints};
+use harbormint_reserve_server::{SpareLog, read_key, registered_mints};
 
 use super::amount;
 use crate::operator::say;
@@ -83,8 +83,8 @@ pub async fn send(
 fn warn_if_alone(status: &Status) {
     if status.standing == Standing::Alone {
         eprintln!(
-            "The reserve is alone, so what it enters now is not confirmed, and can be lost with its \
-             disk. Make a backup before you hand anything out."
+            "The reserve is alone, so what it enters now is not confirmed. It may be only on its \
+             disk, and in the spare log beside its last backup."
         );
     }
 }
@@ -102,18 +102,30 @@ impl Access {
     pub async fn go_alone(self) -> Result<()> {
         let identity = self.key()?;
         let (keeper, _) = self.greet(&identity).await?;
+        let spare = SpareLog::of(&self.data);
+        let last = || spare.as_ref()?.last().ok()?;
+        let before = last();
         match keeper.go_alone().await?.standing {
             Standing::Alone => {
                 say(
                     "The reserve answers without its guardians, until it stops or they are back. It takes \
-                 no deposit. Nothing that it enters meanwhile is confirmed, and nobody would notice \
-                 its loss, so make a backup after each entry.",
+                 no deposit. Nothing that it enters meanwhile is confirmed.",
                 )?;
+                say(&match &spare {
+                    Some(SpareLog(file)) if last() != before => format!(
+                        "It copies each entry to {} before it answers. That must be on another disk.",
+                        file.display()
+                    ),
+                    _ => "It keeps no spare log, so its entries would be lost with its disk. Make a \
+                          backup to a folder on another disk that the reserve can write, and repeat \
+                          this command."
+                        .into(),
+                })?;
                 registered_mints(&self.data)?.iter().try_for_each(|mint| say(&way_in(mint)))
             }
             Standing::Confirmed => say("Its guardians confirm the reserve. It needs no word."),
             Standing::Outdated => bail!(
-                "guardians have seen movements or a restart that this folder lacks. Start the \
+                "guardians or its spare log have movements or a restart that this folder lacks. Start the \
                  newest folder. If that is lost, see \"Restoring a backup\" in docs/reserve.md"
             ),
             Standing::Waiting => {

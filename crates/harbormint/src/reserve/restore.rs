@@ -50,6 +50,18 @@ fn parse_via(text: &str) -> Result<Urls> {
     Ok(Urls(vec![url]))
 }
 
+/// Returns the journal's length.
+fn finish(mut restoration: Restoration, left_out: usize) -> Result<u64> {
+    if restoration.add_spare_log()? && left_out == 0 {
+        say(
+            "The spare log beside the backup has entries that were made alone, and that do not go on \
+             from this journal. They are left out. Restore your latest backup, or see \"If entries \
+             are lost\" in docs/reserve.md.",
+        )?;
+    }
+    Ok(restoration.finish()?)
+}
+
 impl Command {
     pub async fn run(self) -> Result<()> {
         let (from, to) = (self.file.display(), self.data.display());
@@ -69,7 +81,7 @@ impl Command {
         }
         say(&format!(
             "{to} holds the journal up to movement {length}, {holds}. If the reserve has answered \
-             alone since the backup, look for the entries of that time. Start the reserve on it, and \
+             alone since the backup, its spare log had to be beside that. Start the reserve on it, and \
              go on with \"Restoring a backup\" in docs/reserve.md."
         ))
     }
@@ -85,7 +97,7 @@ impl Command {
                 "the backup is from before any mint had an account. Give the mint's federation file \
                  as --witness, or --accept-loss if there is no mint yet"
             );
-            return Ok((restoration.finish()?, false, 0));
+            return Ok((finish(restoration, 0)?, false, 0));
         };
         self.find_guardians(&witness).await;
         let (mut heard, mut needed) = (restoration.catch_up(&witness).await?, witness.t());
@@ -117,7 +129,7 @@ impl Command {
             failures.join("\n")
         );
         failures.iter().for_each(|it| tracing::warn!("went on without the guardian at {it}"));
-        Ok((restoration.finish()?, guardians >= needed, left_out))
+        Ok((finish(restoration, left_out)?, guardians >= needed, left_out))
     }
 
     /// Has `mint` follow the amendments that say where its guardians are now.

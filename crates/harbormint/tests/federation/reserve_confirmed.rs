@@ -5,6 +5,7 @@ use std::{fs, time::Duration};
 use harbormint_mirror::{Header, Log, Record};
 use harbormint_protocol::{Account, Address, Amount, GuardianId, Nonce};
 use harbormint_reserve::{Accounts, BankAccount, Rejection, Standing, Transfer};
+use harbormint_reserve_server::SpareLog;
 use harbormint_seeds as seeds;
 use harbormint_testkit::local::{Local, Node};
 use rand::seq::SliceRandom;
@@ -186,6 +187,8 @@ fn a_restore_says_so_if_guardians_have_confirmed_other_lines_than_its_backup_has
         credit_payee(local, 1);
         credit_payee(local, 2);
         shell.succeed(&on_folder(local, "backup alone.backup"));
+        let spare = SpareLog::of(&local.layout().data(Node::Reserve)).unwrap();
+        fs::remove_file(spare.0).unwrap();
         lose_the_disk(local);
         start(local, 0..4);
         until_open(local);

@@ -18,7 +18,8 @@ use rusqlite::{
 use crate::schema;
 
 /// These describe one folder, or are the log itself. Guardians store their rows again within seconds.
-const LOCAL_TABLES: [&str; 5] = ["folder", "restarted_here", "guardian_rows", "mirror", "row_sums"];
+const LOCAL_TABLES: [&str; 6] =
+    ["folder", "missed_spells", "restarted_here", "guardian_rows", "mirror", "row_sums"];
 
 /// The first version of the tables that had a mirror. Later ones may add tables, and columns at the
 /// end of a table, so that its records still replay.

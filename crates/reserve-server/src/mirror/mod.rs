@@ -5,8 +5,11 @@
 //! 3. An excerpt shows only as much of the journal as t of them have stored. So no ledger pins more, and
 //!    every answer that waits for [a pin](crate::basis) has waited for the mirror too.
 //! 4. A restore adds to its backup what the guardians have ([`replay`]).
+//! 5. What is entered [`alone`] has no pin, and is kept by other means.
 
+pub(crate) mod alone;
 mod changes;
 pub(crate) mod recorder;
 pub(crate) mod replay;
 pub(crate) mod server;
+pub(crate) mod spare;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_mirror::{Header, KEPT_BYTES, Log, RECORD_BYTES_MAX, Record};
+use harbormint_mirror::{Header, KEPT_BYTES, Log, RECORD_BYTES_MAX, Record, Spell};
 use rusqlite::{Connection, Result};
 
 use super::changes::{self, Pending};
@@ -20,6 +20,10 @@ pub(crate) struct Recorder {
     folder: PathBuf,
     /// The [last backup](backup::last_record), and how many free calls this run has recorded since.
     free_calls: (u64, u32),
+    /// Set while the reserve is alone.
+    pub spell: Option<Spell>,
+    /// Whether the open transaction gets a record even if it changes nothing.
+    pub is_due: bool,
 }
 
 /// The free calls that are recorded between two backups. They take about 15 MB.
@@ -34,12 +38,19 @@ impl Recorder {
             next,
             folder: folder.into(),
             free_calls: (backup::last_record(folder), 0),
+            spell: None,
+            is_due: false,
         })
     }
 
     /// The number of the newest record.
     pub fn newest(&self) -> u64 {
         self.next.previous.number
+    }
+
+    /// Begins or ends a spell, if the reserve's standing has changed.
+    pub fn set_alone(&mut self, is_alone: bool) {
+        self.spell = is_alone.then(|| self.spell.unwrap_or_else(|| Spell(rand::random())));
     }
 
     /// Counts a free call, and returns whether there is room to record it.
@@ -62,7 +73,7 @@ impl Recorder {
     fn add(&mut self, log: Log, key: &SigningKey, bytes: &[u8], ends_commit: bool) -> Result<()> {
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         self.next = Header { time_ms: self.next.time_ms.max(now_ms), ends_commit, ..self.next };
-        self.next.previous = log.put(&Record::seal(key, self.next, bytes))?;
+        self.next.previous = log.put(&Record::seal_in(self.spell, key, self.next, bytes))?;
         Ok(())
     }
 }
@@ -81,7 +92,7 @@ impl Book {
                 recorder.add_full(log, key, &mut bytes)
             })?;
         }
-        if !bytes.is_empty() {
+        if std::mem::take(&mut recorder.is_due) || !bytes.is_empty() {
             recorder.add_full(log, key, &mut bytes)?;
             recorder.next.journal_length = self.tables.length();
             recorder.add(log, key, &bytes, true)?;
