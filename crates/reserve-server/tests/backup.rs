@@ -32,6 +32,8 @@ fn a_backup_under_load_has_the_key_and_every_earlier_answer_and_is_restored_as_a
         length = backup.await.unwrap().unwrap();
     });
     assert!(length >= 20);
+    // This reserve is alone, so it may have copied later answers there.
+    _ = fs::remove_file(harbormint_reserve_server::SpareLog::of(&folder).unwrap().0);
     assert_eq!(fs::metadata(&file).unwrap().permissions().mode() & 0o777, 0o600);
     assert_eq!(fs::read_dir(root.path()).unwrap().count(), 2, "it has left a draft");
     restore(&file, &folder).expect_err("that has a newer database");

@@ -47,6 +47,8 @@ fn another_mints_guardians_can_add_to_a_restore_and_take_nothing_away() {
             }
         });
         back_up(&path(folder), &path(file)).unwrap();
+        // These reserves are alone, and only the guardians are to add anything.
+        _ = fs::remove_file(harbormint_reserve_server::SpareLog::of(&path(folder)).unwrap().0);
     };
     grow("true", &[1], "first");
     grow("true", &[2], "second");
