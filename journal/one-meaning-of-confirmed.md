@@ -51,11 +51,11 @@ Three runs in turn, with four guardians on loopback, bear out little more than t
 | `bank` | 34, 47, 88 | 141, 529, 486 |
 | the address for a new IBAN | 166, 152, 570 | 656, 698, 305 |
 
-The import was slower in each pair. The other build may explain that, and release builds on a quiet machine have yet to show it.
+The import was slower in each pair. [Bug 1460](bugs/bug-1460-import-builds-temporary-tables.md) has the cause.
 
 ## What stays
 
 - An image from 0.5 can lack changes that 0.5 confirmed without a line. It is noticed only if the journal has grown since.
 - Suppose that the ledger has ordered a pin which fewer than f+1 guardians have applied, and that they stay so while an image starts and makes an entry. The image then replaces those lines in the mirror. Nobody has been told of them, but the mint pauses until the newest folder is back or operators adopt the journal. The model leaves this out.
 - A guardian is ready before it has refilled its mirror from its peers. With a large mirror, wait until its log no longer says that it is filling.
-- What is entered with no guardian up can be lost unnoticed ([1041](bugs/bug-1041-entries-made-alone.md)).
+- What is entered alone has no pin, and is kept by other means ([1041](bugs/bug-1041-entries-made-alone.md)).

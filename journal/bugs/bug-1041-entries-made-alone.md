@@ -1,20 +1,35 @@
 # Bug 1041: entries that were made alone passed for confirmed, and reached no guardian
 
-**Mended in part.** Found by a separate review, and shown on real programs by a separate test.
+**Mended.** Found by a separate review, and shown on real programs by a separate test.
 
 **How it showed.** After `go-alone` the keeper credited an account, and was told the same as ever. The disk was lost. The restore called itself whole, and the audit passed.
 
 **The cause.** A reserve that was alone offered its log to nobody, and nothing said that an entry was on one disk.
 
-**The fix.** Each command of the keeper's says that the reserve is alone, and that nothing is confirmed. Guardians that are still up store its records, as long as those only add to their copies, and a restore takes them. The restore also tells the keeper to look for such entries.
+**The first fix** had each command say that nothing is confirmed, and had guardians that are up store the records. We argued that the rest could not be mended. A separate review rejected that, and lost entries in four ways: to an older image, which guardians confirmed since no pin covered them; with guardians that had restarted, and stored nothing; with the one guardian off during the restore; and with none up. Release 0.5 had noticed the first by chance, through the pin that [bug 1033](bug-1033-alone-takes-deposits.md) took away.
 
-**What is open.** We first argued that the rest cannot be mended, since with no guardian up every other disk holds the same bits. A separate review found that this stands only in a narrow form: if no guardian has stored the entry and no backup has it, neither a restore nor an audit can notice its loss. That does not show that the loss cannot be avoided. It also lost entries beside guardians that were up:
+**The fix.**
 
-- An image from before is confirmed, since no pin covers them, and its records replace theirs at the guardians. 0.5 noticed that case by chance, through the pin that [bug 1033](bug-1033-alone-takes-deposits.md) took away. Exports [are guarded](bug-1044-export-made-alone.md) against it, and other entries are not.
-- A guardian that has restarted stores nothing until the mint opens.
-- The only guardian that has them is off during the restore, which warns of that.
+- A record that is made alone names its *spell*, hidden in its salt, so no format changes. The word itself gets a record, since entries that were waiting for a pin can be told from then on.
+- A guardian shows the reserve its last record whenever it reconnects. If that is of a spell and the folder lacks it, the folder is outdated until it is restored or confirmed. Nobody else can seal a record, so one guardian is believed, and each spell counts once.
+- A guardian that has restarted follows the mirror as soon as its folder has proved its own.
+- Before it answers, a reserve that is alone copies its records to the *spare log*, beside its last backup. Each start reads the last of them, and a restore applies them.
 
-The next thing to try is that a folder which a guardian's copy goes on from counts as outdated. The record is sealed under the reserve's key, so no guardian can forge that.
-`test_an_image_does_not_erase_a_credit_that_was_made_alone` in `lab/blackbox/test_alone.py` is expected to fail.
+The spare log is a new file, and `spare-log-path` another. A whole backup for each entry would not do for members' transfers, and `last-backup` is a number that release 0.5 reads.
 
-**The tests.** harbormint: `reserve_confirmed::a_restore_keeps_what_was_entered_alone_in_its_backup_or_at_the_guardians_that_were_up`. The model `mirror`, variant `AloneReplaces`.
+| option | why not |
+|---|---|
+| Any record that the folder lacks makes it outdated | After an adoption or an accepted loss, guardians rightly hold such records. |
+| The image applies the guardians' records by itself | The original may still run, and the book's memory would have to be rebuilt. |
+| Letting the pin pass the mirror again | That is bug 1033, and a guardian's restart forgets the move. |
+| No entries without a second copy | Members of a mint that has closed for good could not cash out. |
+
+**What it costs.** While alone, each commit syncs a second file, and a backup disk that hangs holds the book up. A guardian makes one more call when it reconnects, which a reserve of 0.5 refuses. A cheat that keeps an abandoned record stops the reserve once, until `reserve confirm`.
+
+**What is left.**
+
+- With no guardian up, an entry is lost unnoticed if the spare log is lost too, or was never written: the reserve has had no backup, or cannot write beside it. `go-alone` says so. No other disk then has the entry.
+- If only guardians have the entries, and the image has others confirmed before it hears of them, the loss is noticed, and they must be entered again.
+- Guardians of 0.5 show no record.
+
+**The tests.** `lab/blackbox/test_alone.py`: `test_an_image_does_not_erase_a_credit_that_was_made_alone`, `test_a_guardian_that_waits_for_the_mint_stores_what_is_entered_alone` and `test_what_is_entered_with_no_guardian_up_outlasts_an_image_and_the_disk`. The model `mirror` does not have spells.

@@ -9,4 +9,4 @@
 **The fix.** A guardian's copy that has a record which the folder lacks makes exports wait for `resume-exports`. The flag that a restore sets does that job. Each guardian counts once in a run, so a cheat costs the keeper one command.
 We did not forbid exports while alone, since members of a mint that has closed for good must still cash out.
 
-**The test.** `test_an_image_does_not_export_again_what_was_exported_alone` in `lab/blackbox/test_alone.py`. [Bug 1041](bug-1041-entries-made-alone.md) has what is left.
+**The test.** `test_an_image_does_not_export_again_what_was_exported_alone` in `lab/blackbox/test_alone.py`. [Bug 1041](bug-1041-entries-made-alone.md) has since made such an image outdated.

@@ -14,11 +14,11 @@ The shop says `failed` only after it has *closed* the key: it files a mark under
 
 A failure now lasts, so the shop names the errors that are final, and waits out all others. It used to name those that pass. Too little money is final only if none that would cover it is on its way in.
 
-A mark needs a note. A shop that holds nothing therefore refuses the call with 712, which uses no key. Saying `failed` at once and filing the mark with the next sale was rejected: a shop that is lost in between would pay.
+A mark needs a note. A shop that holds nothing therefore [waits for one](bug-1109-refused-payout-is-paid-after-a-restore.md). Saying `failed` at once and filing the mark with the next sale was rejected: a shop that is lost in between would pay.
 
 ## What it costs
 
-- A failure costs the fee of one change. An empty shop answers with HTTP 400, where it used to make a transfer that had failed.
+- A failure costs the fee of one change. An empty shop answers `pending`, where it used to say `failed`.
 - A transfer that was accepted just before the shop ran empty stays `pending` until there is money.
 - Release 0.5 left no mark, so its failures are known only to backups that came after them.
 

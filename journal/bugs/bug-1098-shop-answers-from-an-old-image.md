@@ -23,8 +23,11 @@ At each start the shop reads its wallet's next 8 tags. If one has a record, anot
 - After any start, refunds, payouts, lists, sales and the balance get error 757 until the mint has answered once. If no gateway does, that question goes to the guardians.
 - The guardians see the shop's next 8 tags.
 - An image that is started beside the running shop takes its money, until that is restored in turn.
-- An image after which no money has moved is not noticed, so a key that was removed in that time works again.
 
 The test is `a_shop_on_an_old_image_voids_its_keys_and_catches_up_before_it_answers`.
 
-**Open** for an image that lacks no payment: `a_removed_key_stays_removed_on_an_image_that_lacks_no_payment` is expected to fail.
+## An image that lacks no payment
+
+The removal of a key now files a mark, as [other revocations](bug-1101-cancelled-order-is-open-after-a-restore.md) do. That takes the wallet's next tag, so any older image is noticed. The test is `a_key_that_was_removed_at_a_running_shop_stays_removed_on_an_image`.
+
+**Open** if the shop has not run with money and a mint since the removal: `a_removed_key_stays_removed_on_an_image_that_lacks_no_payment` is expected to fail.

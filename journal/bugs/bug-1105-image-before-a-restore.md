@@ -18,6 +18,9 @@ The wallet's memory of another device was rejected as the sign. A shop that had 
 
 - A start takes one more call. A new shop reads all pages of notices once.
 - The ledger does not show whether the other device is a shop. A stopped shop whose words were restored elsewhere therefore voids its keys and takes its money back, also from a shop that runs there.
-- A wallet command that is run on the image before the shop starts may read the notice, and so end the sign.
 
-The test is `an_image_from_before_a_restore_is_noticed`.
+## A wallet command that runs first
+
+That reads the notice, and so ended the sign. The books now remember the last such notice that the running shop has heard of, and a start at which the wallet knows a later one counts as an image's.
+
+The tests are `an_image_from_before_a_restore_is_noticed`, and the same `…_although_a_wallet_command_has_run_on_it`.

@@ -12,7 +12,7 @@ A key that had paid and was not listed under the order was taken for a refund of
 
 Release 0.5 made no order whose tag follows from its id. Each paid refund of such an order is therefore listed, and a key that has paid and is not listed there is error 753. The treasurer checks the same for a call that was taken down while the mint was silent. Only a key that has paid costs another read.
 
-For any other order the ledger does not tell which order a key has refunded, so the reused key still passes there. That has no test.
+For any other order the ledger does not tell which order a key has refunded, so the reused key still passes there. `a_refunds_key_does_not_pass_for_another_order_that_has_no_id` is expected to fail.
 
 The test is `one_orders_refund_does_not_pass_for_anothers_after_a_restore`.
 

@@ -12,7 +12,7 @@ After a start with the mint down, reading a refund or payout and removing a code
 
 ## What is left
 
-While the mint is down, a removed key can still make a code, and read the image's events and its orders that have ended or are pending. It could read those when the image was taken, and they hold no token. That has no test.
+While the mint is down, a removed key can still make a code, and read the image's events and its orders that have ended or are pending. It could read those when the image was taken, and they hold no token. `a_removed_key_makes_no_code_on_an_image_while_the_mint_is_down` is expected to fail.
 
 Refusing the events too was tried. A healthy shop that starts during an outage then hides them, which `each_token_pays_one_order_once_through_kills_and_a_lost_quorum` rightly does not allow.
 
