@@ -4,4 +4,4 @@
 
 Each new payee gets a mark, up to 20,000 between two backups. One address added that many lines in 27 s, and again after a backup. With a daily backup that is 7.3 million lines a year, which every start reads. Until the next backup, members' new payees are then not mirrored.
 
-The cure to try is one mark for all enrolments of a commit, and a share for each address. It has no test that is expected to fail.
+The cure to try is one mark for all enrolments of a commit, and a share for each address. `test_a_strangers_payees_do_not_each_take_a_line_of_the_journal` is expected to fail.

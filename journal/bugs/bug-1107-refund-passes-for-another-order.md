@@ -1,6 +1,6 @@
 # Bug 1107: after a restore, one order's refund passes for another's
 
-**Mended** for orders that have an `id` or an `Idempotency-Key` and were made by this release. A separate test of the shop found it.
+**Mended** for orders that were made by this release. A separate test of the shop found it.
 
 A program used one key for the refunds of two orders, and the second call got error 753. After a backup was put back, that call was `done` with nothing paid, and the first call's repeat got 753.
 
@@ -12,7 +12,7 @@ A key that had paid and was not listed under the order was taken for a refund of
 
 Release 0.5 made no order whose tag follows from its id. Each paid refund of such an order is therefore listed, and a key that has paid and is not listed there is error 753. The treasurer checks the same for a call that was taken down while the mint was silent. Only a key that has paid costs another read.
 
-For any other order the ledger does not tell which order a key has refunded, so the reused key still passes there. `a_refunds_key_does_not_pass_for_another_order_that_has_no_id` is expected to fail.
+For an order of 0.5 the ledger does not tell which order a key has refunded, so the reused key still passes there. `test_a_refunds_key_does_not_pass_for_another_order_of_8c260d9b` in `lab/blackbox/test_open_shop.py` is expected to fail.
 
 The test is `one_orders_refund_does_not_pass_for_anothers_after_a_restore`.
 

@@ -19,6 +19,7 @@ from test_town import InTown
 from upgrade.make import found
 from upgrade.mint import GUARDIANS, HTTP, PATIENCE_S, RESERVE, Mint, until
 from upgrade.town import IBANS
+from upgrade.wallets import Wallet
 
 MIRRORED_ENROLMENTS = 20_000
 CALLS_AT_ONCE = 50
@@ -93,6 +94,16 @@ class OpenBugs(InTown):
         exported = self.town.keeper("export", "monday")
         with fails(1329, "'Cy Example' not found", self.id()):
             self.assertIn("Cy Example", exported)
+
+    def test_a_strangers_payees_do_not_each_take_a_line_of_the_journal(self) -> None:
+        lines = partial(count_rows, self.folder / "data/reserve/reserve.sqlite", "journal")
+        stranger = Wallet.command_line(self.mint, "stranger")
+        stranger("join", self.town.invite)
+        before = lines()
+        for number in range(5):
+            stranger("cash-out", f"--to={IBANS['cy']}", f"--name=Nobody {number}")
+        with fails(1047, "not less than 5", self.id()):
+            self.assertLess(lines() - before, 5)
 
     def test_a_guardian_is_not_ready_before_it_has_refilled_its_mirror(self) -> None:
         self.mint.kill("reserve", "guardian-0")

@@ -28,17 +28,17 @@ fn an_order_whose_refund_was_taken_back_can_be_refunded_again() {
 }
 
 #[test]
-fn a_refunds_key_does_not_pass_for_another_order_that_has_no_id() {
+fn a_customers_token_does_not_wait_behind_a_payout_whose_reserve_is_silent() {
     let mut it = Business::open(0);
-    it.sell("A", 3000);
-    let call = || it.shop.api.post("/v1/orders", None, &json!({ "amount": 3000 }));
-    let unnamed = settled(call);
-    it.payer.succeeds(&format!("pay {}", unnamed["request"].as_str().unwrap()));
-    let path = format!("orders/{}", unnamed["id"].as_str().unwrap());
-    assert_eq!(it.get(&path)["status"], "paid");
-    it.back_up();
-    assert_eq!(it.transfer("orders/A/refunds", "seven", 1000), "done");
-    it.put_back(false);
-    let other = it.transfer(&format!("{path}/refunds"), "seven", 1000);
-    fails(1107, "done", || assert_eq!(other, 753));
+    it.sell("A", 1000);
+    let (order, token) = (order(&it.shop.api, "B", 100), it.payer.token("send 100"));
+    it.local.pause(Node::Reserve).unwrap();
+    let log = it.local.layout().log(Node::Reserve).with_file_name("shop.log");
+    let waits =
+        || fs::read_to_string(&log).unwrap().matches("a refund or payout is waiting").count();
+    // This returns two thirds into the payout's first wait.
+    it.shop.api.post("/v1/payouts", Some("waits"), &json!({ "amount": 10, "to": it.to })).unwrap();
+    let before = waits();
+    assert_eq!(settled(|| deliver(&it.shop.api, &order, &token)), "paid");
+    fails(1103, "waited", || assert!(waits() == before, "it has waited the reserve out"));
 }

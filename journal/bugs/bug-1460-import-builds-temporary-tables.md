@@ -1,0 +1,16 @@
+# Bug 1460: an import took three times the CPU of release 0.5
+
+**Mended in part.** A comparison with release 0.5 found it.
+
+For 25,000 credits the reserve used 8.4, 8.3 s of CPU, where release 0.5 used 2.5, 2.8 s. Both were release builds, on a loaded machine.
+
+**The cause.** A profile had 21% in page faults, 7% in giving memory back, and 13% in writes.
+
+- The searches for look-alikes and for open reversals used `IN`. SQLite builds a temporary table for that in each call, with a page cache of its own. There were several for each credit.
+- The triggers that keep the tables' checksums write, so each statement needs a journal of its own, which went to a file.
+
+**The fix.** The days are joined, a plain query first asks whether any reversal is open, and temporary data stays in memory. The reserve then used 4.9 s, in the tests' build. The three changes were not measured apart.
+
+**What is left** is spread over the checksums and 24 probes of an index for each credit. Adding the checksums up in memory would have to follow each rollback of a restore, and was not tried.
+
+`the_search_for_a_look_alike_passes_no_old_transfer_and_none_of_its_own_file` still holds. No test measures the time.
