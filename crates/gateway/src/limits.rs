@@ -15,9 +15,12 @@ pub const SPARE_DESCRIPTORS: usize = 128;
 /// The time in which a member must send a body.
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// All calls that are not yet answered and all answers that have not been read, together. The
-/// connections' buffers get as much again.
-pub const HELD_BYTES_MAX: usize = 256 << 20;
+/// Members are told to try later once work has waited this long to be let in.
+pub const PATIENCE: Duration = Duration::from_millis(200);
+
+/// All calls that are not yet answered and all answers that have not been read, together, for each
+/// network thread. The connections' buffers get as much again, which is room for a second's members.
+pub const HELD_BYTES_PER_THREAD: usize = 128 << 20;
 
 /// Each guardian's time that members may reserve for requests. Accepted ones give theirs back, so
 /// the burst need cover only those under way. It is for each core of the screen, and so for 2,000

@@ -124,7 +124,7 @@ pub fn site(
     }
     // Nothing here depends on who asks, so any web page may.
     let router = router.layer(CorsLayer::permissive().vary([])).with_state(desk);
-    Ok(Site::new(router, turned_out).with_metrics(metrics))
+    Ok(Site::new(router, turned_out).with_metrics(metrics).with_patience(limits::PATIENCE))
 }
 
 fn turned_out(effect: CallProgress) -> Response {

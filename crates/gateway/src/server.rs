@@ -13,7 +13,7 @@ use harbormint_transport::{
 
 use crate::{
     Config, RateLimit, amendments, key_file,
-    limits::{CONNECTIONS_MAX, HELD_BYTES_MAX, HOLD_FOR_GUARDIANS, SPARE_DESCRIPTORS},
+    limits::{CONNECTIONS_MAX, HELD_BYTES_PER_THREAD, HOLD_FOR_GUARDIANS, SPARE_DESCRIPTORS},
     payer::Budgets,
     rate::Limiter,
     receipt_file, routes,
@@ -102,11 +102,12 @@ async fn run(
     let screen_cores = client.workers.div_ceil(NonZeroUsize::new(2).expect("it is not zero"));
     let screen = Screen::start(context.child("screen"), client.federation.clone(), screen_cores);
     let budgets = Budgets::start(context.child("budgets"), screen_cores);
-    let time_per_second = Duration::from_millis(500) * network_threads(client.workers) as u32;
+    let threads = network_threads(client.workers);
+    let (bytes, time_per_second) =
+        (HELD_BYTES_PER_THREAD * threads, Duration::from_secs(threads as u64));
     let quorum = Quorum::start(context.child("quorum"), client);
     tokio::spawn(receipt_file::keep(receipt_file, quorum.clone()));
-    let capacity =
-        http::Capacity { connections: connections_max(), bytes: HELD_BYTES_MAX, time_per_second };
+    let capacity = http::Capacity { connections: connections_max(), bytes, time_per_second };
     let (limiter, tls) = (rate.map(Limiter::new), entrance.tls.clone());
     let mut site = routes::site(context, quorum, screen, limiter, tls, extras.metrics)?;
     // In this order our 404, which any page may read, stays unless the extras have their own.

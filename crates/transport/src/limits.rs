@@ -114,6 +114,28 @@ pub const EXCUSED_WEAR_PARTS: usize = 4;
 /// Connections that may wait to be accepted.
 pub const LISTEN_BACKLOG: u32 = 4_096;
 
+/// Connections that are accepted, let in or turned away before other tasks get a turn.
+pub const ACCEPTED_IN_ONE_GO: usize = 512;
+
+/// How many may be on their way through a door, for each thread. More make each step of a call
+/// slower in an overload, and fewer leave threads idle.
+pub const PLACES_PER_THREAD: usize = 8;
+
+/// One connection in this many may be waiting at the door.
+pub const LINE_PARTS: usize = 8;
+
+/// Nobody is turned away from a line that is no longer than this.
+pub const LINE_MIN: usize = 32;
+
+/// A door forgets all debts this often.
+pub const DEBT_MEMORY: Duration = Duration::from_secs(10);
+
+/// How many visits a useful one makes up for. Members who share an address also come only to look.
+pub const DEBT_PER_REWARD: i32 = 4;
+
+/// A connection's first calls are paid for in advance while its source's debt is at most this.
+pub const VISIT_DEBT_MAX: u32 = 8;
+
 /// Connections that have been thrown out and are not yet closed.
 pub const CLOSING_MAX: usize = 32;
 

@@ -61,9 +61,7 @@ fn served_of(per_second: u32) -> usize {
 fn a_crowd_leaves_a_server_half_of_what_it_serves_when_calm() {
     let (calm, crowded) = (served_of(20), served_of(200));
     assert!(calm > 90, "{calm} of 100 are served");
-    harbormint_known_bug::fails(1300, "are served in a crowd", || {
-        assert!(crowded >= calm / 2, "{crowded} are served in a crowd");
-    });
+    assert!(crowded >= calm / 2, "{crowded} are served in a crowd");
 }
 
 /// A gateway that is behind reads many calls at once, of which their callers have given up some.
@@ -87,7 +85,5 @@ fn calls_that_were_given_up_do_not_break_the_others_on_their_connection() {
         })
     };
     assert!(is_served_after(10));
-    harbormint_known_bug::fails(1302, "the connection is closed", || {
-        assert!(is_served_after(100), "the connection is closed");
-    });
+    assert!(is_served_after(100), "the connection is closed");
 }

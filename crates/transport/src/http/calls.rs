@@ -1,8 +1,11 @@
 //! One connection's calls that are under way, and what they are told if they have to make way.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use axum::{
@@ -23,6 +26,7 @@ pub struct Site {
     /// except those that have had to make way in a full server.
     pub turned_out: fn(CallProgress) -> Response,
     pub(super) metrics: Option<Encode>,
+    pub(super) patience: Option<Duration>,
 }
 
 /// What a call that is turned out may have done.
@@ -37,7 +41,13 @@ pub enum CallProgress {
 impl Site {
     /// A site with no metrics of its own.
     pub fn new(router: Router, turned_out: fn(CallProgress) -> Response) -> Self {
-        Self { router, turned_out, metrics: None }
+        Self { router, turned_out, metrics: None, patience: None }
+    }
+
+    /// Turns connections and calls away once work has waited this long to be let in. Otherwise only
+    /// connections wait at the door, until there are too many.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience: Some(patience), ..self }
     }
 
     /// Has `/metrics` show the OpenMetrics text that `encode` gives.

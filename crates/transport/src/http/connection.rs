@@ -42,6 +42,7 @@ use tracing::debug;
 
 use super::{
     CallProgress, Site, calls::Calls, memory::Memory, metered::Metered, pages::Pages, toll::Toll,
+    visit::Visit,
 };
 use crate::{
     Holder, Permit,
@@ -64,7 +65,7 @@ pub(super) struct Server {
 }
 
 pub(super) struct Connection {
-    allowance: Allowance,
+    visit: Arc<Visit>,
     /// Renewed by each call.
     seat: Mutex<Permit>,
     memory: Arc<Memory>,
@@ -76,10 +77,11 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub fn new(server: Arc<Server>, allowance: Allowance, seat: Permit, memory: Memory) -> Self {
+    pub fn new(server: Arc<Server>, visit: Visit, seat: Permit, memory: Memory) -> Self {
+        let visit = Arc::new(visit);
         let (seat, memory, (calls, is_multiplexed)) =
             (Mutex::new(seat), Arc::new(memory), Default::default());
-        Self { allowance, seat, memory, server, calls, is_multiplexed, go_away: Notify::new() }
+        Self { visit, seat, memory, server, calls, is_multiplexed, go_away: Notify::new() }
     }
 
     /// Each call gets as an extension what `greeting` makes of its headers.
@@ -96,11 +98,10 @@ impl Connection {
                 stream.peek(&mut first).await?;
             }
             let tls = self.server.tls.as_ref().filter(|_| first == [TLS_HANDSHAKE]);
-            let stream = Metered::new(stream, self.allowance.clone(), self.memory.clone());
+            let stream = Metered::new(stream, self.visit.allowance.clone(), self.memory.clone());
             let Some(tls) = tls else { return self.converse(stream, 0, greeting).await };
             // It is large, and would take up room in every plain connection too.
             Box::pin(async {
-                drop(self.allowance.pay(price::HANDSHAKE).await);
                 let handshake = self.memory.buffer(TLS_HANDSHAKE_BYTES);
                 let stream = tls.accept(stream).await?;
                 drop(handshake);
@@ -143,7 +144,7 @@ impl Connection {
         let opening = stream.fill_buf().await?;
         self.is_multiplexed.store(opening == b"PRI", Relaxed);
         self.memory.open(opening, stream_bytes);
-        let stream = Toll::new(stream, self.allowance.clone(), self.memory.clone());
+        let stream = Toll::new(stream, self.visit.allowance.clone(), self.memory.clone());
         let site = &self.server.site;
         let router = TowerToHyperService::new(site.router.clone());
         let service = service_fn(|mut request: Request<Incoming>| {
@@ -156,6 +157,8 @@ impl Connection {
         http.http2()
             .max_header_list_size(HEAD_BYTES_MAX as u32)
             .max_concurrent_streams(STREAMS_MAX)
+            // A client whose calls wait gives many up. Each has paid its toll, and the rest are sound.
+            .max_pending_accept_reset_streams(STREAMS_MAX as usize)
             .initial_connection_window_size(WINDOW_BYTES);
         let mut served = pin!(http.serve_connection(TokioIo::new(stream), service));
         tokio::select! {
@@ -186,15 +189,14 @@ impl Connection {
         let probed = self.server.tls.as_ref().filter(|_| request.uri().path() == "/ready");
         let expired = probed.and_then(|tls| tls.check_expiry().err());
         let (mut under_way, response) = (self.calls.begin(), router.call(request));
-        let (memory, allowance) = (self.memory.clone(), self.allowance.clone());
+        let (memory, visit) = (self.memory.clone(), self.visit.clone());
+        let turn = self.turn(is_multiplexed);
         async move {
+            let (allowance, mut is_let_in) = (&visit.allowance, false);
             let answer = async {
-                // No handler runs until its future is polled. HTTP/2 has paid its toll.
-                if !is_multiplexed {
-                    // It runs while it waits for a thread, or pipelined calls would queue there.
-                    let _payment = allowance.pay(price::MESSAGE).await;
-                    yield_now().await;
-                }
+                // No handler runs until its future is polled.
+                turn.await?;
+                is_let_in = true;
                 let prepaid = page.as_ref().map_or(0, |(pages, uri)| pages.length(uri.path()));
                 if prepaid > 0 {
                     drop(allowance.pay(price::bytes(prepaid)).await);
@@ -203,25 +205,54 @@ impl Connection {
                 if let Some(why) = expired.filter(|_| response.status().is_success()) {
                     response = (StatusCode::SERVICE_UNAVAILABLE, why + "\n").into_response();
                 }
-                let (response, length) = leaving(response, &memory, &allowance).await?;
-                allowance.charge(price::bytes(length.saturating_sub(prepaid)));
-                page.inspect(|(pages, uri)| pages.note(uri.path(), length));
-                Ok(response)
+                visit.settle();
+                Some(leaving(response, &memory, allowance).await.map(|(response, length)| {
+                    allowance.charge(price::bytes(length.saturating_sub(prepaid)));
+                    page.inspect(|(pages, uri)| pages.note(uri.path(), length));
+                    response
+                }))
             };
             tokio::select! {
                 biased;
                 () = under_way.turned_out() => {}
                 Some(()) = OptionFuture::from(alone.as_ref().map(Holder::evicted)) => {}
                 never = take_in => match never {},
-                answer = answer => return answer,
+                answer = answer => if let Some(answer) = answer {
+                    return answer;
+                },
             }
-            let has_begun = !is_safe && is_whole.load(Relaxed);
+            let has_begun = is_let_in && !is_safe && is_whole.load(Relaxed);
             let mut response =
                 turned_out(if has_begun { CallProgress::Unknown } else { CallProgress::None });
             if !is_multiplexed {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
-            Ok(leaving(response, &memory, &allowance).await?.0)
+            Ok(leaving(response, &memory, allowance).await?.0)
+        }
+    }
+
+    /// Waits until a call may be handled, and gives `None` if it is turned away at the door.
+    fn turn(&self, is_multiplexed: bool) -> impl Future<Output = Option<()>> + use<> {
+        let (visit, behind_since) = (self.visit.clone(), self.memory.behind_since());
+        let is_prepaid = visit.allowance.prepaid() >= price::MESSAGE;
+        let must_queue = self.server.site.patience.is_some() && !is_prepaid;
+        async move {
+            let Visit { door, source, allowance, .. } = &*visit;
+            let mut place = None;
+            if must_queue {
+                if behind_since.is_some_and(|since| door.is_too_late(since)) {
+                    return None;
+                }
+                place = Some(door.enter((!visit.is_useful()).then_some(*source)).await?);
+            }
+            // HTTP/2 has paid its toll.
+            let payment = (!is_multiplexed).then(|| allowance.pay(price::MESSAGE));
+            let payment = OptionFuture::from(payment).await;
+            // Both are kept while it waits for a thread, or calls would queue there.
+            if !is_prepaid && (place.is_some() || payment.is_some()) {
+                yield_now().await;
+            }
+            Some(())
         }
     }
 
@@ -238,7 +269,7 @@ impl Connection {
         // All that is kept is copied: a part of the library's buffer would keep the whole.
         let (mut head, body) = request.into_parts();
         let uri = head.uri.to_string();
-        let has_earnings = !self.allowance.balance().is_zero();
+        let has_earnings = !self.visit.allowance.balance().is_zero();
         let permit = self.memory.call(holder, &head, uri.len(), has_earnings);
         head.uri = uri.parse().unwrap_or_default();
         let mut seat = self.seat.lock();
@@ -267,7 +298,7 @@ impl Connection {
             drop((body, pieces));
             pending().await
         };
-        let allowance = self.allowance.clone();
+        let allowance = self.visit.allowance.clone();
         let body = Body::from_stream(taken_in.and_then(move |piece| {
             let allowance = allowance.clone();
             async move {

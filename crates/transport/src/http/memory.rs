@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use axum::http::request::Parts;
 use commonware_utils::sync::Mutex;
+use tokio::time::Instant;
 
 use crate::{
     Holder, Permit, Quota,
@@ -39,6 +40,8 @@ pub(crate) struct Memory {
     is_http1: AtomicBool,
     /// See [`Self::note_body`].
     read_credit: AtomicUsize,
+    /// Since when every read has found bytes waiting in the socket.
+    behind_since: Mutex<Option<Instant>>,
 }
 
 impl Quotas {
@@ -48,8 +51,9 @@ impl Quotas {
     }
 
     pub fn enter(&self, holder: Holder) -> Memory {
-        let (buffers, wear, wear_left, is_http1, read_credit) = Default::default();
-        Memory { holder, quotas: self.clone(), buffers, wear, wear_left, is_http1, read_credit }
+        let (buffers, wear, wear_left, is_http1, read_credit, behind_since) = Default::default();
+        let quotas = self.clone();
+        Memory { holder, quotas, buffers, wear, wear_left, is_http1, read_credit, behind_since }
     }
 }
 
@@ -88,6 +92,17 @@ impl Memory {
     /// How much HTTP/2 the next payment from the budget buys.
     pub fn take_dense_read(&self) -> usize {
         READ_BYTES_DENSE + self.read_credit.swap(0, Relaxed)
+    }
+
+    /// Notes whether a read has found bytes waiting.
+    pub fn note_read(&self, has_found: bool) {
+        let mut since = self.behind_since.lock();
+        *since = has_found.then(|| since.unwrap_or_else(Instant::now));
+    }
+
+    /// Since when the connection's calls have been queueing in its socket, where no door sees them.
+    pub fn behind_since(&self) -> Option<Instant> {
+        self.behind_since.lock().filter(|_| !self.is_http1())
     }
 
     /// Counts what the buffers may have grown by.

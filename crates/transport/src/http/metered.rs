@@ -14,7 +14,7 @@ use std::{
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf, Take},
     net::TcpStream,
-    task::{JoinSet, yield_now},
+    task::{JoinSet, coop, yield_now},
 };
 
 use super::memory::Memory;
@@ -34,8 +34,10 @@ pub(crate) struct Metered {
 }
 
 impl Metered {
+    /// Its first read has been paid for at the door.
     pub fn new(stream: TcpStream, allowance: Allowance, memory: Arc<Memory>) -> Self {
-        Self { stream: stream.take(0), allowance, memory, waiting: JoinSet::new() }
+        let stream = stream.take(memory.take_dense_read() as u64);
+        Self { stream, allowance, memory, waiting: JoinSet::new() }
     }
 
     /// Ready when there is something paid for, and memory for what it may bring.
@@ -53,6 +55,10 @@ impl Metered {
                 }
                 if !self.memory.is_http1() {
                     self.stream.set_limit(self.memory.take_dense_read() as u64);
+                }
+                if self.allowance.pay_at_once(price).is_some() {
+                    cx.waker().wake_by_ref();
+                    return Poll::Pending;
                 }
                 let (allowance, memory) = (self.allowance.clone(), self.memory.clone());
                 self.waiting.spawn(async move {
@@ -86,7 +92,12 @@ impl AsyncRead for Metered {
         ready!(this.poll_turn(cx));
         let stream = &mut this.stream;
         let before = stream.limit();
-        ready!(Pin::new(&mut *stream).poll_read(cx, buffer))?;
+        let read = Pin::new(&mut *stream).poll_read(cx, buffer);
+        // Tokio also says "pending" to a task that has had its share of a turn.
+        if read.is_ready() || coop::has_budget_remaining() {
+            this.memory.note_read(read.is_ready());
+        }
+        ready!(read)?;
         this.memory.wear((before - stream.limit()) as usize);
         stream.set_limit(stream.limit().min(before.saturating_sub(READ_BYTES_MIN as u64)));
         Poll::Ready(Ok(()))

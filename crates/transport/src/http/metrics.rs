@@ -1,24 +1,29 @@
 //! Every server's `/metrics`, in Prometheus's text format.
 
-use std::sync::Arc;
+use std::{fmt::Display, sync::Arc};
 
 use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 
-use crate::http::tls::Tls;
+use crate::http::{door::Door, tls::Tls};
 
 /// Gives a registry's metrics as OpenMetrics text, which is what our registries write.
 pub(super) type Encode = Arc<dyn Fn() -> String + Send + Sync>;
 
-const EXPIRY: &str = "harbormint_tls_expiry_timestamp_seconds";
-
-pub(super) fn page(encode: Option<Encode>, tls: Option<Tls>) -> Router {
+pub(super) fn page(encode: Option<Encode>, tls: Option<Tls>, door: Door) -> Router {
     let metrics = async move || {
         let mut text = encode.map(|encode| conform(&encode())).unwrap_or_default();
+        let mut add = |name: &str, kind: &str, help: &str, value: &dyn Display| {
+            let name = format!("harbormint_{name}");
+            text += &format!("# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {value}\n");
+        };
+        let (wait, turned_away) = door.figures();
+        let help = "How long the oldest connection or call has waited to be let in.";
+        add("door_wait_seconds", "gauge", help, &wait.as_secs_f64());
+        let help = "Connections and calls that were told to try later, since too many waited.";
+        add("door_turned_away_total", "counter", help, &turned_away);
         if let Some(expiry) = tls.map(|tls| tls.expiry().timestamp()) {
-            text += &format!(
-                "# HELP {EXPIRY} When the certificate in use expires.\n\
-                 # TYPE {EXPIRY} gauge\n{EXPIRY} {expiry}\n"
-            );
+            let help = "When the certificate in use expires.";
+            add("tls_expiry_timestamp_seconds", "gauge", help, &expiry);
         }
         ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
     };

@@ -3,22 +3,25 @@
 pub(crate) mod body;
 mod calls;
 mod connection;
+mod door;
 mod memory;
 pub(crate) mod metered;
 mod metrics;
+mod newcomers;
 mod options;
 mod pages;
 mod proxies;
 pub mod proxy;
 pub mod tls;
 mod toll;
+mod visit;
 
 use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
 
 use axum::http::HeaderMap;
 use futures::future::OptionFuture;
 use tokio::{
-    sync::Semaphore,
+    runtime::Handle,
     time::{Instant, sleep},
 };
 use tracing::warn;
@@ -27,18 +30,24 @@ use crate::{
     Holder, Quota,
     admission::fair::{Allowance, Budget, Size},
     http::tls::Tls,
-    limits::{ACCEPT_RETRY_DELAY, CLOSING_MAX, HTTP_RUNNING_PARTS, METRICS_CONNECTIONS_MAX},
+    limits::{
+        CLOSING_MAX, HTTP_RUNNING_PARTS, LINE_MIN, LINE_PARTS, METRICS_CONNECTIONS_MAX,
+        PLACES_PER_THREAD,
+    },
 };
 pub use calls::{CallProgress, Site};
 use connection::{Connection, Server};
+use door::Door;
 use memory::Quotas;
+use newcomers::{Newcomer, last_words, receive};
 pub use options::{Entrance, Options, listen};
 pub use proxies::{Network, Proxies};
+use visit::Visit;
 
 /// What all of a server's clients may hold between them. See [`Quota`].
 #[derive(Clone, Copy, Debug)]
 pub struct Capacity {
-    /// Open connections.
+    /// Open connections. An eighth of them is kept for those that wait to be let in.
     pub connections: usize,
     /// Calls that are not yet answered, and answers that have not been read. The connections' own
     /// buffers get as much again.
@@ -58,7 +67,8 @@ pub async fn serve<T: Clone + Send + Sync + 'static>(
     let (mut entrance, mut site) = (entrance.into(), site.into());
     announce_start();
     let tls = entrance.tls.clone();
-    let page = metrics::page(site.metrics.clone(), tls.clone());
+    let door = door_for(&site, capacity);
+    let page = metrics::page(site.metrics.clone(), tls.clone(), door.clone());
     let private = entrance.metrics.take().map(|listener| {
         let capacity = Capacity { connections: METRICS_CONNECTIONS_MAX, ..capacity };
         accept(listener.into(), page.clone().into(), capacity, |_, _| ())
@@ -67,7 +77,7 @@ pub async fn serve<T: Clone + Send + Sync + 'static>(
         site.router = site.router.merge(page);
     }
     tokio::select! {
-        never = accept(entrance, site, capacity, greet) => never,
+        never = accept_at(door, entrance, site, capacity, greet) => never,
         Some(never) = OptionFuture::from(private) => never,
         Some(never) = OptionFuture::from(tls.as_ref().map(Tls::follow_files)) => never,
     }
@@ -83,6 +93,22 @@ pub fn announce_start() {
 
 /// [`serve`] for a server beside the main one: it has no metrics, and tells systemd nothing.
 pub async fn accept<T: Clone + Send + Sync + 'static>(
+    entrance: Entrance,
+    site: Site,
+    capacity: Capacity,
+    greet: impl Fn(SocketAddr, &Allowance) -> T + Send + Sync + 'static,
+) -> Infallible {
+    accept_at(door_for(&site, capacity), entrance, site, capacity, greet).await
+}
+
+fn door_for(site: &Site, capacity: Capacity) -> Door {
+    let places = std::env::var("XP").map_or(PLACES_PER_THREAD, |it| it.parse().unwrap())
+        * Handle::current().metrics().num_workers();
+    Door::new(places, capacity.connections / LINE_PARTS, site.patience.unwrap_or(Duration::MAX))
+}
+
+async fn accept_at<T: Clone + Send + Sync + 'static>(
+    door: Door,
     Entrance { listener, tls, is_plain_too, proxies, .. }: Entrance,
     site: Site,
     capacity: Capacity,
@@ -94,35 +120,29 @@ pub async fn accept<T: Clone + Send + Sync + 'static>(
         HTTP_RUNNING_PARTS,
         move || start.elapsed(),
     );
-    let (seats, quotas) = (Quota::new(capacity.connections), Quotas::new(capacity.bytes));
-    let sockets = Arc::new(Semaphore::new(capacity.connections + CLOSING_MAX));
+    let seats = Quota::new(capacity.connections - capacity.connections / LINE_PARTS);
+    let (quotas, greet) = (Quotas::new(capacity.bytes), Arc::new(greet));
+    let last_words = last_words((site.turned_out)(CallProgress::None)).await;
+    let last_words = (tls.is_none() || is_plain_too).then_some(last_words);
     let server = Arc::new(Server { site, tls, is_plain_too, pages: Arc::default() });
-    let greet = Arc::new(greet);
-    let accepting = async {
-        loop {
-            let socket = sockets.clone().acquire_owned().await.expect("it is never closed");
-            let (stream, peer) = match listener.accept().await {
-                Ok(accepted) => accepted,
-                Err(error) => {
-                    warn!(%error, "cannot accept a connection");
-                    sleep(ACCEPT_RETRY_DELAY).await;
-                    continue;
-                }
-            };
-            let (holder, allowance) = (Holder::new(peer.ip()), budget.allowance(peer.ip()));
-            let (seat, memory) = (seats.take(&holder, 1), quotas.enter(holder));
-            let connection = Connection::new(server.clone(), allowance.clone(), seat, memory);
-            let (own, greet, proxies) = (greet(peer, &allowance), greet.clone(), proxies.clone());
+    let attend = |Newcomer { stream, peer, socket }, place| {
+        let (holder, allowance) = (Holder::new(peer.ip()), budget.allowance(peer.ip()));
+        let (server, seat, door) = (server.clone(), seats.take(&holder, 1), door.clone());
+        let (source, memory) = (holder.source(), quotas.enter(holder));
+        let (greet, proxies) = (greet.clone(), proxies.clone());
+        tokio::spawn(async move {
+            let (own, has_tls) = (greet(peer, &allowance), server.tls.is_some());
+            let visit = Visit::begin((door, place), source, allowance.clone(), has_tls).await;
             let greeting = move |headers: &HeaderMap| match proxies.caller(peer.ip(), headers) {
                 caller if caller == peer.ip() => own.clone(),
                 caller => greet((caller, 0).into(), &allowance),
             };
-            tokio::spawn(async move {
-                connection.attend(stream, greeting).await;
-                drop(socket);
-            });
-        }
+            Connection::new(server, visit, seat, memory).attend(stream, greeting).await;
+            drop(socket);
+        });
     };
+    let sockets = capacity.connections + LINE_MIN + CLOSING_MAX;
+    let accepting = receive(listener, sockets, &door, last_words.as_deref(), attend);
     tokio::select! {
         never = budget.run(sleep) => never,
         never = accepting => never,

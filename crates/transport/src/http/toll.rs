@@ -8,7 +8,6 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -63,7 +62,7 @@ impl<S> Toll<S> {
 
     /// Pays for a call at once, or else begins to wait for that and returns false.
     fn pay(&mut self) -> bool {
-        if self.allowance.pay_leaving(price::MESSAGE, Duration::ZERO).is_some() {
+        if self.allowance.pay_at_once(price::MESSAGE).is_some() {
             return true;
         }
         let (allowance, memory) = (self.allowance.clone(), self.memory.clone());

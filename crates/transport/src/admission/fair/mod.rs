@@ -116,7 +116,8 @@ struct Account {
 #[derive(Default)]
 struct Earnings {
     balance: Duration,
-    /// Reservations from the budget that came back while it waited. They pay, but are no earnings.
+    /// What it has [prepaid](Reservation::prepay), and reservations from the budget that came back
+    /// while it waited. They pay, but are no earnings.
     kept: Duration,
     as_of: Duration,
     /// The balance tends to this, from above or below.
@@ -265,17 +266,7 @@ impl Allowance {
     /// Pays from earnings, or else waits for the budget. Cancelling the wait costs only the turn.
     pub async fn pay(&self, price: Duration) -> Payment {
         let mut earned = pin!(self.0.earned.notified());
-        let from_earnings = || {
-            let earned = self.with_earnings(|Earnings { balance, kept, .. }| {
-                let earned = price.saturating_sub(*kept);
-                *balance = balance.checked_sub(earned)?;
-                *kept -= price - earned;
-                Some(earned)
-            })?;
-            let reservation = Reservation { payer: self.clone(), amount: price, earned };
-            Some(Payment { reservation, running: Duration::ZERO })
-        };
-        if let Some(payment) = from_earnings() {
+        if let Some(payment) = self.pay_at_once(price) {
             return payment;
         }
         let (shared, (reply, mut granted)) = (&*self.0.budget.0, oneshot::channel());
@@ -297,10 +288,27 @@ impl Allowance {
                 payment = &mut granted => return payment.expect("only we give up our place"),
                 () = &mut earned => earned.set(self.0.earned.notified()),
             }
-            if let Some(payment) = from_earnings() {
+            if let Some(payment) = self.pay_at_once(price) {
                 return payment;
             }
         }
+    }
+
+    /// Pays from what is [prepaid](Self::prepaid) and from earnings, if those are enough.
+    pub(crate) fn pay_at_once(&self, price: Duration) -> Option<Payment> {
+        let earned = self.with_earnings(|Earnings { balance, kept, .. }| {
+            let earned = price.saturating_sub(*kept);
+            *balance = balance.checked_sub(earned)?;
+            *kept -= price - earned;
+            Some(earned)
+        })?;
+        let reservation = Reservation { payer: self.clone(), amount: price, earned };
+        Some(Payment { reservation, running: Duration::ZERO })
+    }
+
+    /// What is left of the time that it has had from the budget beforehand. It fades as earnings do.
+    pub(crate) fn prepaid(&self) -> Duration {
+        self.with_earnings(|it| it.kept)
     }
 
     /// Pays from earnings alone, if at least `rest` is left of them afterwards.
@@ -313,12 +321,16 @@ impl Allowance {
 
     /// Pays for what has been done already, at once. The connection's next turn comes so much later.
     pub fn charge(&self, cost: Duration) {
-        if self.pay_leaving(cost, Duration::ZERO).is_none() {
-            let shared = &*self.0.budget.0;
-            let state = &mut *shared.state.lock();
-            shared.spend(state, cost);
-            state.waiting.charge(&self.0.flows, cost);
+        if self.pay_at_once(cost).is_none() {
+            self.overdraw(cost);
         }
+    }
+
+    fn overdraw(&self, cost: Duration) {
+        let shared = &*self.0.budget.0;
+        let state = &mut *shared.state.lock();
+        shared.spend(state, cost);
+        state.waiting.charge(&self.0.flows, cost);
     }
 
     /// Rewards the connection for useful work.
@@ -399,6 +411,13 @@ impl Reservation {
         let earned = amount.min(self.earned);
         (self.amount, self.earned) = (self.amount - amount, self.earned - earned);
         Self { payer: self.payer.clone(), amount, earned }
+    }
+
+    /// Adds `amount` from the budget, at once. Its payer's next payments come from that, with no wait.
+    pub(crate) fn prepay(&mut self, amount: Duration) {
+        self.payer.overdraw(amount);
+        self.payer.with_earnings(|it| it.kept += amount);
+        self.amount += amount;
     }
 
     /// Gives the price back to where it came from, and with it the turn that it took.

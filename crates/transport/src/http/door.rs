@@ -1,0 +1,261 @@
+//! The one line in which new work waits for a server's threads.
+//!
+//! Only a few may be on their way in at a time, and each of those goes once to the back of the
+//! threads' own queue. So work comes in as fast as the threads finish what they have, whatever the
+//! machine, and all waiting is done here. Once the line is too slow or too long, somebody is told to
+//! try later.
+//!
+//! The line is ordered by *debt*: how often a source has lately come without doing useful work. So a
+//! flood waits behind a member, and is the first to be turned away.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+    time::Duration,
+};
+
+use commonware_utils::sync::Mutex;
+use tokio::{sync::oneshot, time::Instant};
+
+use crate::{
+    admission::source::Source,
+    limits::{DEBT_MEMORY, DEBT_PER_REWARD, LINE_MIN},
+};
+
+/// One server's door. Clones share it.
+#[derive(Clone)]
+pub(super) struct Door(Arc<Mutex<Line>>);
+
+/// The right to come in. Keep it until the threads have had a turn, since the next waits for it.
+pub(super) struct Place(Option<Door>);
+
+struct Line {
+    places_free: usize,
+    length_max: usize,
+    patience: Duration,
+    /// By debt, and then by the number of their coming.
+    waiting: BTreeMap<(u32, u64), Waiter>,
+    /// When each of those numbers came.
+    came: BTreeMap<u64, Instant>,
+    next_number: u64,
+    /// Useful work makes it negative.
+    debts: HashMap<Source, i32>,
+    debts_since: Instant,
+    turned_away: u64,
+}
+
+struct Waiter {
+    /// Whose debt it has added to.
+    debtor: Option<Source>,
+    place: oneshot::Sender<Place>,
+}
+
+impl Door {
+    /// A door with so many `places`. Its line may be `length_max` long, and `patience` slow.
+    pub fn new(places: usize, length_max: usize, patience: Duration) -> Self {
+        let (waiting, came, debts) = Default::default();
+        Self(Arc::new(Mutex::new(Line {
+            places_free: places,
+            length_max,
+            patience,
+            waiting,
+            came,
+            next_number: 0,
+            debts,
+            debts_since: Instant::now(),
+            turned_away: 0,
+        })))
+    }
+
+    /// Joins the line at once, and adds to the debt of `debtor`. It gives `None` if it is turned away.
+    pub fn enter(&self, debtor: Option<Source>) -> impl Future<Output = Option<Place>> + use<> {
+        let (line, now) = (&mut *self.0.lock(), Instant::now());
+        let debt = debtor.map_or(0, |source| line.owe(source, 1, now));
+        let (place, given) = oneshot::channel();
+        if line.places_free > 0 {
+            line.places_free -= 1;
+            _ = place.send(Place(Some(self.clone())));
+        } else {
+            line.next_number += 1;
+            line.waiting.insert((debt, line.next_number), Waiter { debtor, place });
+            line.came.insert(line.next_number, now);
+            line.shorten(now);
+        }
+        async { given.await.ok() }
+    }
+
+    /// Whether work that has waited elsewhere since then is to be turned away too.
+    pub fn is_too_late(&self, since: Instant) -> bool {
+        let line = &mut *self.0.lock();
+        let is_too_late = since.elapsed() > line.patience;
+        line.turned_away += u64::from(is_too_late);
+        is_too_late
+    }
+
+    /// What `source` owes.
+    pub fn debt(&self, source: Source) -> u32 {
+        self.0.lock().owe(source, 0, Instant::now())
+    }
+
+    /// Notes that a connection from `source` has done useful work.
+    pub fn reward(&self, source: Source) {
+        self.0.lock().owe(source, -DEBT_PER_REWARD, Instant::now());
+    }
+
+    /// How long the oldest in the line has waited, and how many have ever been turned away.
+    pub fn figures(&self) -> (Duration, u64) {
+        let line = self.0.lock();
+        (line.longest_wait(Instant::now()), line.turned_away)
+    }
+}
+
+impl Line {
+    /// Changes a source's debt, and returns what that was before.
+    fn owe(&mut self, source: Source, more: i32, now: Instant) -> u32 {
+        if now.duration_since(self.debts_since) > DEBT_MEMORY {
+            self.debts.clear();
+            self.debts_since = now;
+        }
+        let before = self.debts.get(&source).copied().unwrap_or(0);
+        match before + more {
+            0 => self.debts.remove(&source),
+            debt => self.debts.insert(source, debt),
+        };
+        before.try_into().unwrap_or(0)
+    }
+
+    fn longest_wait(&self, now: Instant) -> Duration {
+        self.came.values().next().map_or(Duration::ZERO, |came| now.duration_since(*came))
+    }
+
+    /// Turns away those with the highest debt, and among them the oldest.
+    ///
+    /// A short line stays however slow it is, or a server that a flood slows would let nobody in.
+    fn shorten(&mut self, now: Instant) {
+        while self.waiting.len() > LINE_MIN
+            && (self.waiting.len() > self.length_max || self.longest_wait(now) > self.patience)
+            && let Some(&(highest, _)) = self.waiting.keys().next_back()
+            && let Some((&key, _)) = self.waiting.range((highest, 0)..).next()
+        {
+            self.turned_away += 1;
+            if let Some(source) = self.remove(key).and_then(|it| it.debtor) {
+                self.owe(source, -1, now);
+            }
+        }
+    }
+
+    fn remove(&mut self, key: (u32, u64)) -> Option<Waiter> {
+        self.came.remove(&key.1);
+        self.waiting.remove(&key)
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let Some(door) = self.0.take() else { return };
+        loop {
+            let mut line = door.0.lock();
+            let first = line.waiting.keys().next().copied();
+            let Some(next) = first.and_then(|key| line.remove(key)) else {
+                return line.places_free += 1;
+            };
+            drop(line);
+            match next.place.send(Self(Some(door.clone()))) {
+                Ok(()) => return,
+                // Its caller has left.
+                Err(mut unused) => unused.0 = None,
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::IpAddr;
+
+    use futures::{FutureExt, future::BoxFuture};
+    use tokio::time::advance;
+
+    use super::*;
+
+    const PATIENCE: Duration = Duration::from_millis(100);
+
+    type Waiting = BoxFuture<'static, Option<Place>>;
+
+    fn source(number: usize) -> Source {
+        IpAddr::from((number as u32).to_be_bytes()).into()
+    }
+
+    /// A door whose one place is taken.
+    fn shut(length_max: usize) -> (Door, Place) {
+        let door = Door::new(1, length_max, PATIENCE);
+        let place = door.enter(None).now_or_never().unwrap().unwrap();
+        (door, place)
+    }
+
+    fn join(door: &Door, sources: impl Iterator<Item = usize>) -> Vec<Waiting> {
+        sources.map(|number| door.enter(Some(source(number))).boxed()).collect()
+    }
+
+    /// Takes out those who have been turned away, and gives their indices.
+    fn turned_away(line: &mut Vec<Waiting>) -> Vec<usize> {
+        let (mut gone, mut indices) = (Vec::new(), 0..);
+        line.retain_mut(|waiting| {
+            let (index, end) = (indices.next().unwrap(), waiting.now_or_never());
+            assert!(!matches!(end, Some(Some(_))), "{index} was let in");
+            gone.extend(end.is_some().then_some(index));
+            end.is_none()
+        });
+        gone
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_line_is_cut_only_once_it_is_too_slow_and_then_from_its_front() {
+        let (door, _place) = shut(usize::MAX);
+        let mut line = join(&door, 0..100);
+        advance(PATIENCE).await;
+        line.extend(join(&door, 100..200));
+        assert_eq!(turned_away(&mut line), [0; 0]);
+        advance(PATIENCE / 2).await;
+        line.extend(join(&door, 200..201));
+        assert_eq!(turned_away(&mut line), Vec::from_iter(0..100));
+        assert_eq!(door.figures(), (PATIENCE / 2, 100));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_member_outlasts_a_flood_from_many_addresses_and_is_the_next_to_come_in() {
+        let (door, place) = shut(100);
+        (1..=1_000).for_each(|number| _ = door.0.lock().owe(source(number), 1, Instant::now()));
+        let mut flood = join(&door, 1..=1_000);
+        let member = door.enter(Some(source(0)));
+        for _ in 0..10 {
+            advance(PATIENCE).await;
+            flood.extend(join(&door, 1..=1_000));
+            turned_away(&mut flood);
+            assert!(flood.len() <= 100);
+        }
+        drop(place);
+        assert!(member.now_or_never().unwrap().is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn debt_is_for_being_let_in_and_ends_with_useful_work_or_with_time() {
+        let door = Door::new(1, 0, PATIENCE);
+        let _line = join(&door, [7; 1_000].into_iter());
+        let debt = 1 + LINE_MIN as u32;
+        assert_eq!(door.debt(source(7)), debt);
+        door.reward(source(7));
+        assert_eq!(door.debt(source(7)), debt - DEBT_PER_REWARD as u32);
+        advance(DEBT_MEMORY + PATIENCE).await;
+        assert_eq!(door.debt(source(7)), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn callers_who_have_left_take_no_place_with_them() {
+        let (door, place) = shut(usize::MAX);
+        drop(join(&door, 0..100_000));
+        drop(place);
+        drop(door.enter(None));
+        assert!(door.enter(None).now_or_never().unwrap().is_some());
+    }
+}

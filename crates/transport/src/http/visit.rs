@@ -1,0 +1,69 @@
+//! What a connection pays at the [door](super::door), and gets back.
+
+use std::time::Duration;
+
+use commonware_utils::sync::Mutex;
+use tokio::task::yield_now;
+
+use super::door::{Door, Place};
+use crate::{
+    admission::{
+        fair::{Allowance, Reservation},
+        price,
+        source::Source,
+    },
+    limits::{READ_BYTES_PREPAID, VISIT_DEBT_MAX},
+};
+
+/// A connection that has been let in. Its first few calls are paid for, so they wait in no line.
+pub(super) struct Visit {
+    pub door: Door,
+    pub source: Source,
+    pub allowance: Allowance,
+    /// What was paid for those calls, until the connection has done useful work.
+    advance: Mutex<Option<Reservation>>,
+}
+
+impl Visit {
+    /// Pays for the first read and any handshake, and then gives `place` to the next in the line.
+    ///
+    /// A source with much debt gets no advance. Its calls wait their turn one by one.
+    pub async fn begin(
+        (door, place): (Door, Place),
+        source: Source,
+        allowance: Allowance,
+        has_tls: bool,
+    ) -> Self {
+        let handshake = if has_tls { price::HANDSHAKE } else { Duration::ZERO };
+        let opening = allowance.pay(handshake + price::bytes(READ_BYTES_PREPAID)).await;
+        let mut advance = opening.into_reservation();
+        if door.debt(source) <= VISIT_DEBT_MAX {
+            advance.prepay(price::VISIT);
+        }
+        yield_now().await;
+        drop(place);
+        Self { door, source, allowance, advance: Mutex::new(Some(advance)) }
+    }
+
+    /// Whether the connection has earned the price of a call.
+    pub fn is_useful(&self) -> bool {
+        self.allowance.balance() >= price::MESSAGE
+    }
+
+    /// Gives the server's budget back all that the visit took, if it has done useful work.
+    /// So the budget limits only visits that come to nothing.
+    pub fn settle(&self) {
+        if let Some(advance) = self.advance.lock().take_if(|_| self.is_useful()) {
+            advance.refund();
+            self.door.reward(self.source);
+        }
+    }
+}
+
+impl Drop for Visit {
+    fn drop(&mut self) {
+        if let Some(advance) = self.advance.lock().as_mut() {
+            advance.split_off(self.allowance.prepaid()).refund();
+        }
+    }
+}
