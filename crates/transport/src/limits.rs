@@ -127,6 +127,10 @@ pub const LINE_PARTS: usize = 8;
 /// Nobody is turned away from a line that is no longer than this.
 pub const LINE_MIN: usize = 32;
 
+/// Of so many calls that have waited too long in their socket, one is let in. Refusing the others
+/// costs a gateway less than serving that one.
+pub const LATE_CALLS_PER_ENTRY: u64 = 8;
+
 /// A door forgets all debts this often.
 pub const DEBT_MEMORY: Duration = Duration::from_secs(10);
 

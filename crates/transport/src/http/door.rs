@@ -19,7 +19,7 @@ use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     admission::source::Source,
-    limits::{DEBT_MEMORY, DEBT_PER_REWARD, LINE_MIN},
+    limits::{DEBT_MEMORY, DEBT_PER_REWARD, LATE_CALLS_PER_ENTRY, LINE_MIN},
 };
 
 /// One server's door. Clones share it.
@@ -41,6 +41,8 @@ struct Line {
     /// Useful work makes it negative.
     debts: HashMap<Source, i32>,
     debts_since: Instant,
+    /// How many calls have come too late.
+    late: u64,
     turned_away: u64,
 }
 
@@ -63,6 +65,7 @@ impl Door {
             next_number: 0,
             debts,
             debts_since: Instant::now(),
+            late: 0,
             turned_away: 0,
         })))
     }
@@ -84,10 +87,14 @@ impl Door {
         async { given.await.ok() }
     }
 
-    /// Whether work that has waited elsewhere since then is to be turned away too.
+    /// Whether work that has waited elsewhere since then is turned away before it joins the line.
+    ///
+    /// Some always goes on, or a server that cannot even refuse fast enough would do nothing else.
     pub fn is_too_late(&self, since: Instant) -> bool {
         let line = &mut *self.0.lock();
-        let is_too_late = since.elapsed() > line.patience;
+        let is_late = since.elapsed() > line.patience;
+        line.late += u64::from(is_late);
+        let is_too_late = is_late && !line.late.is_multiple_of(LATE_CALLS_PER_ENTRY);
         line.turned_away += u64::from(is_too_late);
         is_too_late
     }
@@ -248,6 +255,16 @@ mod tests {
         assert_eq!(door.debt(source(7)), debt - DEBT_PER_REWARD as u32);
         advance(DEBT_MEMORY + PATIENCE).await;
         assert_eq!(door.debt(source(7)), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn most_but_not_all_who_have_waited_too_long_elsewhere_are_turned_away() {
+        let (door, since) = (Door::new(1, 0, PATIENCE), Instant::now());
+        let turned_away = || (0..800).filter(|_| door.is_too_late(since)).count();
+        advance(PATIENCE).await;
+        assert_eq!(turned_away(), 0);
+        advance(PATIENCE).await;
+        assert_eq!(turned_away(), 700);
     }
 
     #[tokio::test(start_paused = true)]
