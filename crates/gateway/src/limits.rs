@@ -18,6 +18,9 @@ pub const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 /// Members are told to try later once work has waited this long to be let in.
 pub const PATIENCE: Duration = Duration::from_millis(200);
 
+/// How long a browser may go without asking again whether it may call. Chromium allows no longer.
+pub const PREFLIGHT_LIFE: Duration = Duration::from_hours(2);
+
 /// All calls that are not yet answered and all answers that have not been read, together, for each
 /// network thread. The connections' buffers get as much again, which is room for a second's members.
 pub const HELD_BYTES_PER_THREAD: usize = 128 << 20;

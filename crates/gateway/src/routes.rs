@@ -123,7 +123,9 @@ pub fn site(
         router = router.route(endpoint.path(), post(handler));
     }
     // Nothing here depends on who asks, so any web page may.
-    let router = router.layer(CorsLayer::permissive().vary([])).with_state(desk);
+    let router = router
+        .layer(CorsLayer::permissive().vary([]).max_age(limits::PREFLIGHT_LIFE))
+        .with_state(desk);
     Ok(Site::new(router, turned_out).with_metrics(metrics).with_patience(limits::PATIENCE))
 }
 

@@ -36,7 +36,7 @@ use tokio::{
     io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader},
     net::TcpStream,
     sync::Notify,
-    task::yield_now,
+    time::timeout,
 };
 use tracing::debug;
 
@@ -49,7 +49,8 @@ use crate::{
     admission::{fair::Allowance, price},
     http::tls::Tls,
     limits::{
-        HEAD_BYTES_MAX, PIECE_BYTES, STREAMS_MAX, TLS_BYTES, TLS_HANDSHAKE_BYTES, WINDOW_BYTES,
+        HEAD_BYTES_MAX, IDLE_TIMEOUT, PIECE_BYTES, STREAMS_MAX, TLS_BYTES, TLS_HANDSHAKE_BYTES,
+        WINDOW_BYTES,
     },
 };
 
@@ -188,38 +189,41 @@ impl Connection {
         // A server that clients refuse for its certificate is not ready, whatever the site thinks.
         let probed = self.server.tls.as_ref().filter(|_| request.uri().path() == "/ready");
         let expired = probed.and_then(|tls| tls.check_expiry().err());
-        let (mut under_way, response) = (self.calls.begin(), router.call(request));
+        let (mut under_way, router) = (self.calls.begin(), router.clone());
         let (memory, visit) = (self.memory.clone(), self.visit.clone());
-        let turn = self.turn(is_multiplexed);
+        let turn = visit.clone().turn(is_multiplexed, memory.behind_since());
         async move {
             let (allowance, mut is_let_in) = (&visit.allowance, false);
             let answer = async {
-                // No handler runs until its future is polled.
-                turn.await?;
+                if turn.await.is_none() {
+                    // Its connection can carry the next call only once this one's body has come.
+                    let body = request.into_body().into_data_stream().count();
+                    _ = timeout(IDLE_TIMEOUT, body).await;
+                    return Ok(leaving(turned_out(CallProgress::None), &memory, allowance)
+                        .await?
+                        .0);
+                }
                 is_let_in = true;
                 let prepaid = page.as_ref().map_or(0, |(pages, uri)| pages.length(uri.path()));
                 if prepaid > 0 {
                     drop(allowance.pay(price::bytes(prepaid)).await);
                 }
-                let Ok(mut response) = response.await;
+                let Ok(mut response) = router.call(request).await;
                 if let Some(why) = expired.filter(|_| response.status().is_success()) {
                     response = (StatusCode::SERVICE_UNAVAILABLE, why + "\n").into_response();
                 }
                 visit.settle();
-                Some(leaving(response, &memory, allowance).await.map(|(response, length)| {
-                    allowance.charge(price::bytes(length.saturating_sub(prepaid)));
-                    page.inspect(|(pages, uri)| pages.note(uri.path(), length));
-                    response
-                }))
+                let (response, length) = leaving(response, &memory, allowance).await?;
+                allowance.charge(price::bytes(length.saturating_sub(prepaid)));
+                page.inspect(|(pages, uri)| pages.note(uri.path(), length));
+                Ok(response)
             };
             tokio::select! {
                 biased;
                 () = under_way.turned_out() => {}
                 Some(()) = OptionFuture::from(alone.as_ref().map(Holder::evicted)) => {}
                 never = take_in => match never {},
-                answer = answer => if let Some(answer) = answer {
-                    return answer;
-                },
+                answer = answer => return answer,
             }
             let has_begun = is_let_in && !is_safe && is_whole.load(Relaxed);
             let mut response =
@@ -228,31 +232,6 @@ impl Connection {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
             Ok(leaving(response, &memory, allowance).await?.0)
-        }
-    }
-
-    /// Waits until a call may be handled, and gives `None` if it is turned away at the door.
-    fn turn(&self, is_multiplexed: bool) -> impl Future<Output = Option<()>> + use<> {
-        let (visit, behind_since) = (self.visit.clone(), self.memory.behind_since());
-        let is_prepaid = visit.allowance.prepaid() >= price::MESSAGE;
-        let must_queue = self.server.site.patience.is_some() && !is_prepaid;
-        async move {
-            let Visit { door, source, allowance, .. } = &*visit;
-            let mut place = None;
-            if must_queue {
-                if behind_since.is_some_and(|since| door.is_too_late(since)) {
-                    return None;
-                }
-                place = Some(door.enter((!visit.is_useful()).then_some(*source)).await?);
-            }
-            // HTTP/2 has paid its toll.
-            let payment = (!is_multiplexed).then(|| allowance.pay(price::MESSAGE));
-            let payment = OptionFuture::from(payment).await;
-            // Both are kept while it waits for a thread, or calls would queue there.
-            if !is_prepaid && (place.is_some() || payment.is_some()) {
-                yield_now().await;
-            }
-            Some(())
         }
     }
 

@@ -24,7 +24,10 @@ use crate::{
 
 /// One server's door. Clones share it.
 #[derive(Clone)]
-pub(super) struct Door(Arc<Mutex<Line>>);
+pub(super) struct Door {
+    line: Arc<Mutex<Line>>,
+    takes_calls: bool,
+}
 
 /// The right to come in. Keep it until the threads have had a turn, since the next waits for it.
 pub(super) struct Place(Option<Door>);
@@ -54,12 +57,12 @@ struct Waiter {
 
 impl Door {
     /// A door with so many `places`. Its line may be `length_max` long, and `patience` slow.
-    pub fn new(places: usize, length_max: usize, patience: Duration) -> Self {
+    pub fn new(places: usize, length_max: usize, patience: Option<Duration>) -> Self {
         let (waiting, came, debts) = Default::default();
-        Self(Arc::new(Mutex::new(Line {
+        let line = Line {
             places_free: places,
             length_max,
-            patience,
+            patience: patience.unwrap_or(Duration::MAX),
             waiting,
             came,
             next_number: 0,
@@ -67,12 +70,18 @@ impl Door {
             debts_since: Instant::now(),
             late: 0,
             turned_away: 0,
-        })))
+        };
+        Self { line: Arc::new(Mutex::new(line)), takes_calls: patience.is_some() }
+    }
+
+    /// Whether calls wait here too, and not only new connections.
+    pub fn takes_calls(&self) -> bool {
+        self.takes_calls
     }
 
     /// Joins the line at once, and adds to the debt of `debtor`. It gives `None` if it is turned away.
     pub fn enter(&self, debtor: Option<Source>) -> impl Future<Output = Option<Place>> + use<> {
-        let (line, now) = (&mut *self.0.lock(), Instant::now());
+        let (line, now) = (&mut *self.line.lock(), Instant::now());
         let debt = debtor.map_or(0, |source| line.owe(source, 1, now));
         let (place, given) = oneshot::channel();
         if line.places_free > 0 {
@@ -91,7 +100,7 @@ impl Door {
     ///
     /// Some always goes on, or a server that cannot even refuse fast enough would do nothing else.
     pub fn is_too_late(&self, since: Instant) -> bool {
-        let line = &mut *self.0.lock();
+        let line = &mut *self.line.lock();
         let is_late = since.elapsed() > line.patience;
         line.late += u64::from(is_late);
         let is_too_late = is_late && !line.late.is_multiple_of(LATE_CALLS_PER_ENTRY);
@@ -101,17 +110,17 @@ impl Door {
 
     /// What `source` owes.
     pub fn debt(&self, source: Source) -> u32 {
-        self.0.lock().owe(source, 0, Instant::now())
+        self.line.lock().owe(source, 0, Instant::now())
     }
 
     /// Notes that a connection from `source` has done useful work.
     pub fn reward(&self, source: Source) {
-        self.0.lock().owe(source, -DEBT_PER_REWARD, Instant::now());
+        self.line.lock().owe(source, -DEBT_PER_REWARD, Instant::now());
     }
 
     /// How long the oldest in the line has waited, and how many have ever been turned away.
     pub fn figures(&self) -> (Duration, u64) {
-        let line = self.0.lock();
+        let line = self.line.lock();
         (line.longest_wait(Instant::now()), line.turned_away)
     }
 }
@@ -161,7 +170,7 @@ impl Drop for Place {
     fn drop(&mut self) {
         let Some(door) = self.0.take() else { return };
         loop {
-            let mut line = door.0.lock();
+            let mut line = door.line.lock();
             let first = line.waiting.keys().next().copied();
             let Some(next) = first.and_then(|key| line.remove(key)) else {
                 return line.places_free += 1;
@@ -195,7 +204,7 @@ mod tests {
 
     /// A door whose one place is taken.
     fn shut(length_max: usize) -> (Door, Place) {
-        let door = Door::new(1, length_max, PATIENCE);
+        let door = Door::new(1, length_max, Some(PATIENCE));
         let place = door.enter(None).now_or_never().unwrap().unwrap();
         (door, place)
     }
@@ -232,7 +241,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_member_outlasts_a_flood_from_many_addresses_and_is_the_next_to_come_in() {
         let (door, place) = shut(100);
-        (1..=1_000).for_each(|number| _ = door.0.lock().owe(source(number), 1, Instant::now()));
+        (1..=1_000).for_each(|number| _ = door.line.lock().owe(source(number), 1, Instant::now()));
         let mut flood = join(&door, 1..=1_000);
         let member = door.enter(Some(source(0)));
         for _ in 0..10 {
@@ -247,7 +256,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn debt_is_for_being_let_in_and_ends_with_useful_work_or_with_time() {
-        let door = Door::new(1, 0, PATIENCE);
+        let door = Door::new(1, 0, Some(PATIENCE));
         let _line = join(&door, [7; 1_000].into_iter());
         let debt = 1 + LINE_MIN as u32;
         assert_eq!(door.debt(source(7)), debt);
@@ -259,7 +268,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn most_but_not_all_who_have_waited_too_long_elsewhere_are_turned_away() {
-        let (door, since) = (Door::new(1, 0, PATIENCE), Instant::now());
+        let (door, since) = (Door::new(1, 0, Some(PATIENCE)), Instant::now());
         let turned_away = || (0..800).filter(|_| door.is_too_late(since)).count();
         advance(PATIENCE).await;
         assert_eq!(turned_away(), 0);

@@ -104,7 +104,7 @@ pub async fn accept<T: Clone + Send + Sync + 'static>(
 fn door_for(site: &Site, capacity: Capacity) -> Door {
     let places = std::env::var("XP").map_or(PLACES_PER_THREAD, |it| it.parse().unwrap())
         * Handle::current().metrics().num_workers();
-    Door::new(places, capacity.connections / LINE_PARTS, site.patience.unwrap_or(Duration::MAX))
+    Door::new(places, capacity.connections / LINE_PARTS, site.patience)
 }
 
 async fn accept_at<T: Clone + Send + Sync + 'static>(

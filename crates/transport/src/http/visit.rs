@@ -1,9 +1,10 @@
 //! What a connection pays at the [door](super::door), and gets back.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use commonware_utils::sync::Mutex;
-use tokio::task::yield_now;
+use futures::future::OptionFuture;
+use tokio::{task::yield_now, time::Instant};
 
 use super::door::{Door, Place};
 use crate::{
@@ -17,8 +18,8 @@ use crate::{
 
 /// A connection that has been let in. Its first few calls are paid for, so they wait in no line.
 pub(super) struct Visit {
-    pub door: Door,
-    pub source: Source,
+    door: Door,
+    source: Source,
     pub allowance: Allowance,
     /// What was paid for those calls, until the connection has done useful work.
     advance: Mutex<Option<Reservation>>,
@@ -45,8 +46,32 @@ impl Visit {
         Self { door, source, allowance, advance: Mutex::new(Some(advance)) }
     }
 
+    /// Waits until a call may be handled, and gives `None` if it is turned away.
+    pub async fn turn(
+        self: Arc<Self>,
+        is_multiplexed: bool,
+        behind_since: Option<Instant>,
+    ) -> Option<()> {
+        let Self { door, source, allowance, .. } = &*self;
+        let (is_prepaid, mut place) = (allowance.prepaid() >= price::MESSAGE, None);
+        if !is_prepaid && door.takes_calls() {
+            if behind_since.is_some_and(|since| door.is_too_late(since)) {
+                return None;
+            }
+            place = Some(door.enter((!self.is_useful()).then_some(*source)).await?);
+        }
+        // HTTP/2 has paid its toll.
+        let payment = (!is_multiplexed).then(|| allowance.pay(price::MESSAGE));
+        let payment = OptionFuture::from(payment).await;
+        // Both are kept while it waits for a thread, or calls would queue there.
+        if !is_prepaid && (place.is_some() || payment.is_some()) {
+            yield_now().await;
+        }
+        Some(())
+    }
+
     /// Whether the connection has earned the price of a call.
-    pub fn is_useful(&self) -> bool {
+    fn is_useful(&self) -> bool {
         self.allowance.balance() >= price::MESSAGE
     }
 
