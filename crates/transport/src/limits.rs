@@ -117,9 +117,15 @@ pub const LISTEN_BACKLOG: u32 = 4_096;
 /// Connections that are accepted, let in or turned away before other tasks get a turn.
 pub const ACCEPTED_IN_ONE_GO: usize = 512;
 
-/// How many may be on their way through a door, for each thread. More make each step of a call
-/// slower in an overload, and fewer leave threads idle.
+/// How many may be on their way through a door, for each thread, at least.
 pub const PLACES_PER_THREAD: usize = 8;
+
+/// It may become so many times more,
+pub const PLACES_GROWTH_MAX: usize = 32;
+
+/// while the way in takes less than this. A longer time makes each step of a call slower in an
+/// overload, and a shorter one leaves the threads of a virtual machine idle.
+pub const PLACE_TIME: Duration = Duration::from_millis(30);
 
 /// One connection in this many may be waiting at the door.
 pub const LINE_PARTS: usize = 8;
@@ -137,8 +143,11 @@ pub const DEBT_MEMORY: Duration = Duration::from_secs(10);
 /// How many visits a useful one makes up for. Members who share an address also come only to look.
 pub const DEBT_PER_REWARD: i32 = 4;
 
-/// A connection's first calls are paid for in advance while its source's debt is at most this.
-pub const VISIT_DEBT_MAX: u32 = 8;
+/// So many of a connection's first calls do not wait at the door again, and are never turned away there.
+pub const VISIT_CALLS: u32 = 8;
+
+/// They are also paid for in advance while its source's debt is at most this.
+pub const VISIT_DEBT_MAX: u32 = 64;
 
 /// Connections that have been thrown out and are not yet closed.
 pub const CLOSING_MAX: usize = 32;

@@ -1,9 +1,9 @@
 //! The one line in which new work waits for a server's threads.
 //!
-//! Only a few may be on their way in at a time, and each of those goes once to the back of the
-//! threads' own queue. So work comes in as fast as the threads finish what they have, whatever the
-//! machine, and all waiting is done here. Once the line is too slow or too long, somebody is told to
-//! try later.
+//! Only so many have a *place* at a time, and each of those goes once to the back of the threads' own
+//! queue. There are more places while that is quick, and fewer while it is slow. So work comes in as
+//! fast as the threads finish what they have, whatever the machine, and all waiting is done here.
+//! Once the line is too slow or too long, somebody is told to try later.
 //!
 //! The line is ordered by *debt*: how often a source has lately come without doing useful work. So a
 //! flood waits behind a member, and is the first to be turned away.
@@ -19,7 +19,9 @@ use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     admission::source::Source,
-    limits::{DEBT_MEMORY, DEBT_PER_REWARD, LATE_CALLS_PER_ENTRY, LINE_MIN},
+    limits::{
+        DEBT_MEMORY, DEBT_PER_REWARD, LATE_CALLS_PER_ENTRY, LINE_MIN, PLACE_TIME, PLACES_GROWTH_MAX,
+    },
 };
 
 /// One server's door. Clones share it.
@@ -30,10 +32,16 @@ pub(super) struct Door {
 }
 
 /// The right to come in. Keep it until the threads have had a turn, since the next waits for it.
-pub(super) struct Place(Option<Door>);
+pub(super) struct Place {
+    /// `None` once it has been passed on.
+    door: Option<Door>,
+    given_at: Instant,
+}
 
 struct Line {
-    places_free: usize,
+    places: usize,
+    places_min: usize,
+    places_taken: usize,
     length_max: usize,
     patience: Duration,
     /// By debt, and then by the number of their coming.
@@ -56,11 +64,13 @@ struct Waiter {
 }
 
 impl Door {
-    /// A door with so many `places`. Its line may be `length_max` long, and `patience` slow.
+    /// A door with at least so many `places`. Its line may be `length_max` long, and `patience` slow.
     pub fn new(places: usize, length_max: usize, patience: Option<Duration>) -> Self {
         let (waiting, came, debts) = Default::default();
         let line = Line {
-            places_free: places,
+            places,
+            places_min: places,
+            places_taken: 0,
             length_max,
             patience: patience.unwrap_or(Duration::MAX),
             waiting,
@@ -84,9 +94,9 @@ impl Door {
         let (line, now) = (&mut *self.line.lock(), Instant::now());
         let debt = debtor.map_or(0, |source| line.owe(source, 1, now));
         let (place, given) = oneshot::channel();
-        if line.places_free > 0 {
-            line.places_free -= 1;
-            _ = place.send(Place(Some(self.clone())));
+        if line.places_taken < line.places && line.waiting.is_empty() {
+            line.places_taken += 1;
+            _ = place.send(Place { door: Some(self.clone()), given_at: now });
         } else {
             line.next_number += 1;
             line.waiting.insert((debt, line.next_number), Waiter { debtor, place });
@@ -168,22 +178,30 @@ impl Line {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let Some(door) = self.0.take() else { return };
-        loop {
-            let mut line = door.line.lock();
-            let first = line.waiting.keys().next().copied();
-            let Some(next) = first.and_then(|key| line.remove(key)) else {
-                return line.places_free += 1;
-            };
-            drop(line);
-            match next.place.send(Self(Some(door.clone()))) {
-                Ok(()) => return,
+        let Some(door) = self.door.take() else { return };
+        let (line, now) = (&mut *door.line.lock(), Instant::now());
+        line.places_taken -= 1;
+        let is_quick = now.duration_since(self.given_at) < *XC && !line.waiting.is_empty();
+        let places = if is_quick { line.places + 1 } else { line.places - 1 };
+        line.places = places.clamp(line.places_min, line.places_min * PLACES_GROWTH_MAX);
+        while line.places_taken < line.places
+            && let Some(&first) = line.waiting.keys().next()
+            && let Some(next) = line.remove(first)
+        {
+            match next.place.send(Self { door: Some(door.clone()), given_at: now }) {
+                Ok(()) => line.places_taken += 1,
                 // Its caller has left.
-                Err(mut unused) => unused.0 = None,
+                Err(mut unused) => unused.door = None,
             }
         }
     }
 }
+static XC: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
+    std::env::var("XC")
+        .ok()
+        .and_then(|it| it.parse().ok())
+        .map_or(PLACE_TIME, Duration::from_millis)
+});
 
 #[cfg(test)]
 mod tests {
@@ -274,6 +292,19 @@ mod tests {
         assert_eq!(turned_away(), 0);
         advance(PATIENCE).await;
         assert_eq!(turned_away(), 700);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn more_come_in_at_a_time_while_the_threads_are_quick_and_fewer_while_they_are_slow() {
+        let door = Door::new(2, usize::MAX, None);
+        let (mut line, mut at_a_time) = (join(&door, 0..1_000), Vec::new());
+        for time in [[Duration::ZERO; 7], [PLACE_TIME; 7]].concat() {
+            let mut places = Vec::new();
+            line.retain_mut(|it| it.now_or_never().map(|place| places.push(place)).is_none());
+            at_a_time.push(places.len());
+            advance(time).await;
+        }
+        assert_eq!(at_a_time, [2, 4, 8, 16, 32, 64, 64, 64, 2, 2, 2, 2, 2, 2]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -117,7 +117,7 @@ async fn accept_at<T: Clone + Send + Sync + 'static>(
     let (start, time) = (Instant::now(), capacity.time_per_second);
     let budget = Budget::with_running_parts(
         Size { per_second: time, burst: time },
-        HTTP_RUNNING_PARTS,
+        std::env::var("XR").map_or(HTTP_RUNNING_PARTS, |it| it.parse().unwrap()),
         move || start.elapsed(),
     );
     let seats = Quota::new(capacity.connections - capacity.connections / LINE_PARTS);

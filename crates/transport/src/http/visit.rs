@@ -1,6 +1,12 @@
 //! What a connection pays at the [door](super::door), and gets back.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use commonware_utils::sync::Mutex;
 use futures::future::OptionFuture;
@@ -13,22 +19,24 @@ use crate::{
         price,
         source::Source,
     },
-    limits::{READ_BYTES_PREPAID, VISIT_DEBT_MAX},
+    limits::{READ_BYTES_PREPAID, VISIT_CALLS, VISIT_DEBT_MAX},
 };
 
-/// A connection that has been let in. Its first few calls are paid for, so they wait in no line.
+/// A connection that has been let in. Its first few calls are let in with it.
 pub(super) struct Visit {
     door: Door,
     source: Source,
     pub allowance: Allowance,
     /// What was paid for those calls, until the connection has done useful work.
     advance: Mutex<Option<Reservation>>,
+    /// How many calls it has made, up to [`VISIT_CALLS`].
+    calls: AtomicU32,
 }
 
 impl Visit {
     /// Pays for the first read and any handshake, and then gives `place` to the next in the line.
     ///
-    /// A source with much debt gets no advance. Its calls wait their turn one by one.
+    /// A source with much debt gets no advance. Its calls wait for the budget one by one.
     pub async fn begin(
         (door, place): (Door, Place),
         source: Source,
@@ -36,14 +44,26 @@ impl Visit {
         has_tls: bool,
     ) -> Self {
         let handshake = if has_tls { price::HANDSHAKE } else { Duration::ZERO };
-        let opening = allowance.pay(handshake + price::bytes(READ_BYTES_PREPAID)).await;
-        let mut advance = opening.into_reservation();
-        if door.debt(source) <= VISIT_DEBT_MAX {
+        let opening = handshake + price::bytes(READ_BYTES_PREPAID);
+        let has_credit = door.debt(source) <= VISIT_DEBT_MAX;
+        // The door has been its fair queue already.
+        let mut advance = match has_credit.then(|| allowance.reserve_out_of_turn(opening)).flatten()
+        {
+            Some(reservation) => reservation,
+            None => allowance.pay(opening).await.into_reservation(),
+        };
+        if has_credit {
             advance.prepay(price::VISIT);
         }
         yield_now().await;
         drop(place);
-        Self { door, source, allowance, advance: Mutex::new(Some(advance)) }
+        Self {
+            door,
+            source,
+            allowance,
+            advance: Mutex::new(Some(advance)),
+            calls: AtomicU32::new(0),
+        }
     }
 
     /// Waits until a call may be handled, and gives `None` if it is turned away.
@@ -54,7 +74,8 @@ impl Visit {
     ) -> Option<()> {
         let Self { door, source, allowance, .. } = &*self;
         let (is_prepaid, mut place) = (allowance.prepaid() >= price::MESSAGE, None);
-        if !is_prepaid && door.takes_calls() {
+        let earlier = self.calls.update(Relaxed, Relaxed, |calls| VISIT_CALLS.min(calls + 1));
+        if earlier == VISIT_CALLS && door.takes_calls() {
             if behind_since.is_some_and(|since| door.is_too_late(since)) {
                 return None;
             }
@@ -64,7 +85,7 @@ impl Visit {
         let payment = (!is_multiplexed).then(|| allowance.pay(price::MESSAGE));
         let payment = OptionFuture::from(payment).await;
         // Both are kept while it waits for a thread, or calls would queue there.
-        if !is_prepaid && (place.is_some() || payment.is_some()) {
+        if place.is_some() || payment.is_some() && !is_prepaid {
             yield_now().await;
         }
         Some(())

@@ -306,6 +306,18 @@ impl Allowance {
         Some(Payment { reservation, running: Duration::ZERO })
     }
 
+    /// Takes `price` from the budget if it has that much, ahead of those who wait for work to end.
+    pub(crate) fn reserve_out_of_turn(&self, price: Duration) -> Option<Reservation> {
+        let shared = &*self.0.budget.0;
+        let state = &mut *shared.state.lock();
+        // It leaves enough for the next in the queue, who may be waiting for the budget itself.
+        let needed = price + state.waiting.next_price().unwrap_or_default();
+        state.bucket.wait(shared.size, needed, (shared.now)()).is_zero().then(|| {
+            shared.spend(state, price);
+            Reservation { payer: self.clone(), amount: price, earned: Duration::ZERO }
+        })
+    }
+
     /// What is left of the time that it has had from the budget beforehand. It fades as earnings do.
     pub(crate) fn prepaid(&self) -> Duration {
         self.with_earnings(|it| it.kept)
