@@ -175,6 +175,9 @@ pub const READ_BYTES_DENSE: usize = 1 << 10;
 /// A shorter read counts as this long, for its system call.
 pub const READ_BYTES_MIN: usize = 512;
 
+/// What HTTP/2 gathers for one write. A usual request or answer fits.
+pub const GATHERED_BYTES_MAX: usize = 4 << 10;
+
 /// Calls under way on one HTTP/2 connection.
 pub const STREAMS_MAX: u32 = 1_024;
 

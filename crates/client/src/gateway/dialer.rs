@@ -20,7 +20,7 @@ use hyper_util::{
     rt::TokioIo,
 };
 use rustls::{
-    ClientConfig, ConfigBuilder, RootCertStore, WantsVerifier,
+    CipherSuite, ClientConfig, ConfigBuilder, RootCertStore, WantsVerifier,
     client::{Resumption, WantsClientCert},
     crypto::aws_lc_rs,
     pki_types::CertificateDer,
@@ -140,8 +140,10 @@ impl Dialer {
 }
 
 fn begin() -> Result<ConfigBuilder<ClientConfig, WantsVerifier>, rustls::Error> {
-    ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
-        .with_safe_default_protocol_versions()
+    let mut provider = aws_lc_rs::default_provider();
+    // Browsers put it first too. Processors have instructions for its hash, and few for the other's.
+    provider.cipher_suites.sort_by_key(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions()
 }
 
 fn finish(config: ConfigBuilder<ClientConfig, WantsClientCert>) -> Arc<ClientConfig> {

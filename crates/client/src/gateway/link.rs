@@ -10,7 +10,7 @@ use std::sync::{
 
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
-use harbormint_transport::http::tls::USER_AGENT;
+use harbormint_transport::http::{Gathered, tls::USER_AGENT};
 use http::{HeaderMap, HeaderValue, Method, Request, Uri, header};
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::{
@@ -181,7 +181,8 @@ impl Shared {
             let (stream, is_multiplexed) = self.dialer.secure(&self.target, stream).await?;
             // A connection's task ends with its last sender and its last call. Those see how it failed.
             Ok(if is_multiplexed {
-                let handshake = http2::handshake(TokioExecutor::new(), TokioIo::new(stream));
+                let stream = TokioIo::new(Gathered::new(stream));
+                let handshake = http2::handshake(TokioExecutor::new(), stream);
                 let (sender, connection) = handshake.await?;
                 tokio::spawn(connection);
                 Sender::Multiplexed(sender)

@@ -38,11 +38,12 @@ use tokio::{
     sync::Notify,
     time::timeout,
 };
+use tokio_util::either::Either;
 use tracing::debug;
 
 use super::{
-    CallProgress, Site, calls::Calls, memory::Memory, metered::Metered, pages::Pages, toll::Toll,
-    visit::Visit,
+    CallProgress, Gathered, Site, calls::Calls, memory::Memory, metered::Metered, pages::Pages,
+    toll::Toll, visit::Visit,
 };
 use crate::{
     Holder, Permit,
@@ -143,8 +144,14 @@ impl Connection {
     ) -> Result<(), BoxError> {
         let mut stream = BufReader::with_capacity(b"PRI".len(), stream);
         let opening = stream.fill_buf().await?;
-        self.is_multiplexed.store(opening == b"PRI", Relaxed);
+        let is_multiplexed = opening == b"PRI";
+        self.is_multiplexed.store(is_multiplexed, Relaxed);
         self.memory.open(opening, stream_bytes);
+        let stream = if is_multiplexed {
+            Either::Left(Gathered::new(stream))
+        } else {
+            Either::Right(stream)
+        };
         let stream = Toll::new(stream, self.visit.allowance.clone(), self.memory.clone());
         let site = &self.server.site;
         let router = TowerToHyperService::new(site.router.clone());

@@ -181,7 +181,7 @@ impl Drop for Place {
         let Some(door) = self.door.take() else { return };
         let (line, now) = (&mut *door.line.lock(), Instant::now());
         line.places_taken -= 1;
-        let is_quick = now.duration_since(self.given_at) < *XC && !line.waiting.is_empty();
+        let is_quick = now.duration_since(self.given_at) < PLACE_TIME && !line.waiting.is_empty();
         let places = if is_quick { line.places + 1 } else { line.places - 1 };
         line.places = places.clamp(line.places_min, line.places_min * PLACES_GROWTH_MAX);
         while line.places_taken < line.places
@@ -196,12 +196,6 @@ impl Drop for Place {
         }
     }
 }
-static XC: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-    std::env::var("XC")
-        .ok()
-        .and_then(|it| it.parse().ok())
-        .map_or(PLACE_TIME, Duration::from_millis)
-});
 
 #[cfg(test)]
 mod tests {

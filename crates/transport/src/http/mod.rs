@@ -4,6 +4,7 @@ pub(crate) mod body;
 mod calls;
 mod connection;
 mod door;
+mod gathered;
 mod memory;
 pub(crate) mod metered;
 mod metrics;
@@ -38,6 +39,7 @@ use crate::{
 pub use calls::{CallProgress, Site};
 use connection::{Connection, Server};
 use door::Door;
+pub use gathered::Gathered;
 use memory::Quotas;
 use newcomers::{Newcomer, last_words, receive};
 pub use options::{Entrance, Options, listen};
@@ -102,8 +104,7 @@ pub async fn accept<T: Clone + Send + Sync + 'static>(
 }
 
 fn door_for(site: &Site, capacity: Capacity) -> Door {
-    let places = std::env::var("XP").map_or(PLACES_PER_THREAD, |it| it.parse().unwrap())
-        * Handle::current().metrics().num_workers();
+    let places = PLACES_PER_THREAD * Handle::current().metrics().num_workers();
     Door::new(places, capacity.connections / LINE_PARTS, site.patience)
 }
 
@@ -117,7 +118,7 @@ async fn accept_at<T: Clone + Send + Sync + 'static>(
     let (start, time) = (Instant::now(), capacity.time_per_second);
     let budget = Budget::with_running_parts(
         Size { per_second: time, burst: time },
-        std::env::var("XR").map_or(HTTP_RUNNING_PARTS, |it| it.parse().unwrap()),
+        HTTP_RUNNING_PARTS,
         move || start.elapsed(),
     );
     let seats = Quota::new(capacity.connections - capacity.connections / LINE_PARTS);
