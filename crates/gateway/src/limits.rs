@@ -15,9 +15,15 @@ pub const SPARE_DESCRIPTORS: usize = 128;
 /// The time in which a member must send a body.
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// All calls that are not yet answered and all answers that have not been read, together. The
-/// connections' buffers get as much again.
-pub const HELD_BYTES_MAX: usize = 256 << 20;
+/// Members are told to try later once work has waited this long to be let in.
+pub const PATIENCE: Duration = Duration::from_millis(200);
+
+/// How long a browser may go without asking again whether it may call. Chromium allows no longer.
+pub const PREFLIGHT_LIFE: Duration = Duration::from_hours(2);
+
+/// All calls that are not yet answered and all answers that have not been read, together, for each
+/// network thread. The connections' buffers get as much again, which is room for a second's members.
+pub const HELD_BYTES_PER_THREAD: usize = 128 << 20;
 
 /// Each guardian's time that members may reserve for requests, and as much for short reads. What
 /// turns out not to be needed comes back, so the burst need cover only those under way. It is for
