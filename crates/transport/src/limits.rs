@@ -121,6 +121,41 @@ pub const EXCUSED_WEAR_PARTS: usize = 4;
 /// Connections that may wait to be accepted.
 pub const LISTEN_BACKLOG: u32 = 4_096;
 
+/// Connections that are accepted, let in or turned away before other tasks get a turn.
+pub const ACCEPTED_IN_ONE_GO: usize = 512;
+
+/// How many may be on their way through a door, for each thread, at least.
+pub const PLACES_PER_THREAD: usize = 8;
+
+/// It may become so many times more,
+pub const PLACES_GROWTH_MAX: usize = 32;
+
+/// while the way in takes less than this. A longer time makes each step of a call slower in an
+/// overload, and a shorter one leaves the threads of a virtual machine idle.
+pub const PLACE_TIME: Duration = Duration::from_millis(30);
+
+/// One connection in this many may be waiting at the door.
+pub const LINE_PARTS: usize = 8;
+
+/// Nobody is turned away from a line that is no longer than this.
+pub const LINE_MIN: usize = 32;
+
+/// Of so many calls that have waited too long in their socket, one is let in. Refusing the others
+/// costs a gateway less than serving that one.
+pub const LATE_CALLS_PER_ENTRY: u64 = 8;
+
+/// A door forgets all debts this often.
+pub const DEBT_MEMORY: Duration = Duration::from_secs(10);
+
+/// How many visits a useful one makes up for. Members who share an address also come only to look.
+pub const DEBT_PER_REWARD: i32 = 4;
+
+/// So many of a connection's first calls do not wait at the door again, and are never turned away there.
+pub const VISIT_CALLS: u32 = 8;
+
+/// They are also paid for in advance while its source's debt is at most this.
+pub const VISIT_DEBT_MAX: u32 = 64;
+
 /// Connections that have been thrown out and are not yet closed.
 pub const CLOSING_MAX: usize = 32;
 
@@ -146,6 +181,9 @@ pub const READ_BYTES_DENSE: usize = 1 << 10;
 
 /// A shorter read counts as this long, for its system call.
 pub const READ_BYTES_MIN: usize = 512;
+
+/// What HTTP/2 gathers for one write. A usual request or answer fits.
+pub const GATHERED_BYTES_MAX: usize = 4 << 10;
 
 /// Calls under way on one HTTP/2 connection.
 pub const STREAMS_MAX: u32 = 1_024;

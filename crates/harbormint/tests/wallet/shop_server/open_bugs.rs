@@ -16,18 +16,6 @@ fn a_replaced_webhook_secret_stays_replaced_after_a_restore() {
 }
 
 #[test]
-fn a_cancelled_order_stays_cancelled_after_a_restore() {
-    let mut it = Business::open(0);
-    it.sell("A", 100);
-    order(&it.shop.api, "B", 100);
-    it.back_up();
-    assert_eq!(it.post("orders/B/cancel", "cancel", &json!({}))["status"], "cancelled");
-    it.put_back(false);
-    let status = it.get("orders/B")["status"].take();
-    fails(1101, "open", || assert_eq!(status, "cancelled"));
-}
-
-#[test]
 fn an_order_whose_refund_was_taken_back_can_be_refunded_again() {
     let mut it = Business::open(0);
     it.sell("A", 100);
@@ -37,4 +25,20 @@ fn an_order_whose_refund_was_taken_back_can_be_refunded_again() {
     it.shop.restart().unwrap();
     let again = it.transfer("orders/A/refunds", "second", 100);
     fails(1102, "755", || assert_eq!(again, "done"));
+}
+
+#[test]
+fn a_customers_token_does_not_wait_behind_a_payout_whose_reserve_is_silent() {
+    let mut it = Business::open(0);
+    it.sell("A", 1000);
+    let (order, token) = (order(&it.shop.api, "B", 100), it.payer.token("send 100"));
+    it.local.pause(Node::Reserve).unwrap();
+    let log = it.local.layout().log(Node::Reserve).with_file_name("shop.log");
+    let waits =
+        || fs::read_to_string(&log).unwrap().matches("a refund or payout is waiting").count();
+    // This returns two thirds into the payout's first wait.
+    it.shop.api.post("/v1/payouts", Some("waits"), &json!({ "amount": 10, "to": it.to })).unwrap();
+    let before = waits();
+    assert_eq!(settled(|| deliver(&it.shop.api, &order, &token)), "paid");
+    fails(1103, "waited", || assert!(waits() == before, "it has waited the reserve out"));
 }
