@@ -2,7 +2,7 @@
 
 **The problem.** A step from idle cost seconds. After a power cut at 12,000 a second the first answers took 27 s, and nobody knew why. A change of guardians paused the mint for up to 2.5 s, and its backlog took 20 s more.
 
-All runs here had seven guardians on one machine with IFMA, 80 ms from each other, from the gateways and from the reserve. Other work kept its load above 100 on 32 cores, so ours ran at a higher priority and at low rates.
+Most runs here had seven guardians on one machine with IFMA, 80 ms from each other, from the gateways and from the reserve. Other work kept its load above 100 on 32 cores, so most of ours ran at a higher priority and at low rates.
 The benchmark checked every answer, and none was wrong. The gateways still had their old throttle. Nothing here was run on separate machines.
 
 ## Loans
@@ -85,4 +85,4 @@ The last row is three runs in turn of one unoptimized build, with the changes sw
 - A guardian now looks whether it may go on as soon as its probe ends or its first block is applied, and not up to 50 ms later. That is in all the runs, and was not measured by itself.
 
 **What stands in the way.** The pause is within 1.3 times of its floor, and each step of that keeps something safe: the reserve allows one successor, the probe finds an old disk, and the first block shows that answers are current.
-A large ledger adds the time to load its index, which was 0.8 s for 3 million notes on the crowded machine. Only a handover that keeps the runtime, the store and the connections would spare that and the two dials. We did not build it.
+A large ledger adds the time to load its index, which is up to 0.7 s for 3 million notes by the table above. Only a handover that keeps the runtime, the store and the connections would spare that and the two dials. We did not build it.
