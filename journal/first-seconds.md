@@ -54,7 +54,7 @@ By that, the cut should have cost about 6 s. But the replay computes for only 8 
 With all seven on the crowded machine that came to 64 µs a request, which would be 19 s for 290,000. Those hosts lost up to 70% of their time, and their caches were cold. So this fits, but is not shown.
 The collapsed gateways then added to it: in our run the mint accepted about 1,400 requests a second for ten seconds, while under a third of that reached members.
 
-Up to 16 blocks are now read ahead, and up to 16 decoded and looked up ahead. A batch that needs a keyset from a block before it is decoded again in its turn.
+Up to 16 blocks are now read ahead, and up to 16 decoded and looked up ahead. A batch that needs a keyset from a block before it is decoded again in its turn. No test is known to reach that case, since a keyset is announced long before its use.
 
 | the replay of 104,000 requests, in turn, s | before | after |
 |---|---|---|
