@@ -12,8 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     Config,
-    gateway::{Failure, Gateway, Http},
-    pages::{Pages, Server, get},
+    pages::{Failure, Pages, Server, get},
 };
 
 /// With a guardian's ballots, the id of the amendment that its ledger has carried, and that is no link yet.
@@ -39,13 +38,13 @@ pub async fn follow_gateway(
     url: &str,
     proxy: &Proxy,
 ) -> Result<(), Failure> {
-    follow_at_gateway(federation, &Gateway::via(url, proxy)?).await
+    follow_at_gateway(federation, &Server(proxy.client_for(url).build()?, url)).await
 }
 
 /// The same, over a connection that other calls share.
 pub(crate) async fn follow_at_gateway(
     federation: &Federation,
-    http: &Gateway<impl Http>,
+    http: &impl Pages,
 ) -> Result<(), Failure> {
     let reports = |_, nonce, over| async move {
         let query = if over == 0 { String::new() } else { format!("?over={over}") };

@@ -6,7 +6,8 @@ use harbormint_protocol::{decode, limits::AMENDMENT_BYTES_MAX};
 use harbormint_transport::read_body;
 use reqwest::{Client, StatusCode};
 
-use crate::gateway::{Failure, Gateway, Http};
+/// Why no whole response came.
+pub type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 /// A server that has such pages.
 pub(crate) trait Pages: Sync {
@@ -17,7 +18,7 @@ pub(crate) trait Pages: Sync {
 /// The server at this URL.
 pub(crate) struct Server<'a>(pub Client, pub &'a str);
 
-const TOO_LARGE: &str = "its amendment is too large";
+pub(crate) const TOO_LARGE: &str = "its amendment is too large";
 
 /// `None` if the server has no such page.
 pub(crate) async fn get<T: BorshDeserialize>(
@@ -35,18 +36,5 @@ impl Pages for Server<'_> {
         }
         let bytes = read_body(&mut response.error_for_status()?, AMENDMENT_BYTES_MAX).await?;
         Ok(Some(bytes.ok_or(TOO_LARGE)?.into()))
-    }
-}
-
-impl<H: Http> Pages for Gateway<H> {
-    async fn read(&self, path: &str) -> Result<Option<Bytes>, Failure> {
-        let response = self.get(path).await?;
-        if response.status == StatusCode::NOT_FOUND {
-            return Ok(None);
-        }
-        if response.success()?.len() > AMENDMENT_BYTES_MAX {
-            return Err(TOO_LARGE.into());
-        }
-        Ok(Some(response.body))
     }
 }

@@ -6,10 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use harbormint_protocol::{
     Certificate, Deposit, Federation, Nonce, NoticePage, Proof, Request, Serial, Summary, Tag,
-    TransferId, decode, encode,
+    TransferId, decode, encode, limits::AMENDMENT_BYTES_MAX,
 };
 use harbormint_transport::{http::proxy::Proxy, version::VERSION};
-use http::{HeaderMap, HeaderValue, Method, header::CONTENT_TYPE};
+use http::{HeaderMap, HeaderValue, Method, StatusCode, header::CONTENT_TYPE};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
@@ -20,7 +20,11 @@ use super::{
     joint::Joint,
     limits::{CALL_TIMEOUT, TURNED_AWAY_RETRY_AFTER},
 };
-use crate::{Answer, Attempt, Error, Issued, Mint, Readings, amendments::follow_at_gateway};
+use crate::{
+    Answer, Attempt, Error, Issued, Mint, Readings,
+    amendments::follow_at_gateway,
+    pages::{Failure, Pages, TOO_LARGE},
+};
 
 /// Calls one gateway, on a Tokio runtime. It verifies nothing: the caller must.
 ///
@@ -47,9 +51,6 @@ pub trait Http: Clone + Send + Sync + 'static {
         true
     }
 }
-
-/// Why no whole response came.
-pub type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 /// What a gateway sent back, byte for byte.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -114,7 +115,7 @@ impl<H: Http> Gateway<H> {
         self.get("/ready").await?.success().map(drop)
     }
 
-    pub(crate) async fn get(&self, path: &str) -> Result<Response, Error> {
+    async fn get(&self, path: &str) -> Result<Response, Error> {
         self.send(Method::GET, path, HeaderMap::new(), Bytes::new()).await
     }
 
@@ -200,6 +201,19 @@ impl<H: Http> Mint for Gateway<H> {
     }
 }
 
+impl<H: Http> Pages for Gateway<H> {
+    async fn read(&self, path: &str) -> Result<Option<Bytes>, Failure> {
+        let response = self.get(path).await?;
+        if response.status == StatusCode::NOT_FOUND {
+            return Ok(None);
+        }
+        if response.success()?.len() > AMENDMENT_BYTES_MAX {
+            return Err(TOO_LARGE.into());
+        }
+        Ok(Some(response.body))
+    }
+}
+
 impl Response {
     /// The answer or the error that these bytes claim. See [`Endpoint`] for each call's `T`.
     pub fn decode<T: BorshDeserialize>(&self) -> Result<T, Error> {
@@ -210,7 +224,7 @@ impl Response {
         serde_json::from_slice(self.success()?).map_err(|_| self.garbled())
     }
 
-    pub(crate) fn success(&self) -> Result<&[u8], Error> {
+    fn success(&self) -> Result<&[u8], Error> {
         if self.status == 200 {
             return Ok(&self.body);
         }
