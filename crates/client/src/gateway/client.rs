@@ -20,10 +20,11 @@ use super::{
     joint::Joint,
     limits::{CALL_TIMEOUT, TURNED_AWAY_RETRY_AFTER},
 };
+pub use crate::pages::Failure;
 use crate::{
     Answer, Attempt, Error, Issued, Mint, Readings,
     amendments::follow_at_gateway,
-    pages::{Failure, Pages, TOO_LARGE},
+    pages::{Pages, TOO_LARGE},
 };
 
 /// Calls one gateway, on a Tokio runtime. It verifies nothing: the caller must.

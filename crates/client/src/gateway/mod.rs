@@ -10,8 +10,6 @@ mod link;
 pub use api::{
     Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER, VERSION_HEADER,
 };
-pub use client::{Gateway, Http, Response};
+pub use client::{Failure, Gateway, Http, Response};
 pub use dialer::Dialer;
 pub use link::Link;
-
-pub use crate::pages::Failure;
