@@ -3,7 +3,9 @@
 import json
 import re
 import shutil
+import sqlite3
 import urllib.error
+from contextlib import closing
 from typing import Any
 
 from test_town import InTown
@@ -79,6 +81,23 @@ class Tellers(InTown):
         self.enter(self.add("Big Market"), "credit", "7.00", "r4")
         self.town.keeper("debit", made["credit"], "450.00", "--reference=teller Big Market r3")
         self.assertEqual(self.drawer("Big Market"), ["7.00", "0.00"])
+
+    def test_a_drawer_of_8c260d9b_follows_only_the_undos_of_its_own_entries(self) -> None:
+        made = self.enter(self.add("Market"), "credit", "40.00", "r1")["customer"]
+        self.drawer("Market")
+        key = self.add("Market")
+        for receipt, amount in ("r2", "50.00"), ("r3", "5.00"):
+            self.enter(key, "credit", amount, receipt)
+        # That release did not record when a drawer began.
+        self.mint.kill("reserve")
+        with closing(sqlite3.connect(self.folder / "data/reserve/reserve.sqlite")) as books, books:
+            books.execute("DELETE FROM teller_terms")
+            books.execute("DELETE FROM row_sums WHERE name = 'teller_terms'")
+        self.mint.start_reserve()
+        for receipt, amount in ("r3", "5.00"), ("r1", "40.00"):
+            reference = f"--reference=teller Market {receipt}"
+            self.town.keeper("debit", made["credit"], amount, reference)
+        self.assertEqual(self.drawer("Market"), ["50.00", "0.00"])
 
     def test_a_stolen_key_credits_no_more_than_its_limit(self) -> None:
         key = self.add("Market")

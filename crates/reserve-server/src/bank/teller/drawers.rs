@@ -1,7 +1,9 @@
 //! Who the tellers are, and how much cash each has moved.
 
+use std::cmp::Reverse;
+
 use harbormint_bank::orders::{Drawer, Outcome};
-use harbormint_protocol::{Amount, Digest};
+use harbormint_protocol::{Amount, Digest, Nonce};
 use harbormint_reserve::{Adjustment, Direction, Movement};
 use rusqlite::{Result, Row};
 
@@ -29,14 +31,14 @@ pub(crate) const SCHEMA: &str = "
 
 /// A teller of release 0.5 has no term.
 const TELLERS: &str = "
-    SELECT name, cash_max, taken, handed, key, lineage, coalesce(since, 0), coalesce(is_removed, 0)
+    SELECT name, cash_max, taken, handed, key, lineage, since, coalesce(is_removed, 0)
     FROM tellers LEFT JOIN teller_terms USING (name) ORDER BY name";
 
 pub(super) struct Teller {
     pub drawer: Drawer,
     pub key: Digest,
     lineage: Vec<u8>,
-    since: u64,
+    since: Option<u64>,
     is_removed: bool,
 }
 
@@ -49,6 +51,10 @@ impl Teller {
 /// The text of the reference of a teller's entry. The keeper types it to undo or repeat that.
 pub(super) fn reference_text(teller: &str, receipt: &str) -> String {
     format!("teller {teller} {receipt}")
+}
+
+fn teller_in(reference: &str) -> Option<&str> {
+    Some(reference.strip_prefix("teller ")?.rsplit_once(' ')?.0)
 }
 
 impl Book {
@@ -87,7 +93,7 @@ impl Book {
             return Ok(refused("there is no teller of that name"));
         };
         if !teller.is_removed {
-            self.put_term(name, teller.since, true)?;
+            self.put_term(name, self.start_of_drawer(&teller)?, true)?;
         }
         Ok(Outcome::Drawers(vec![teller.drawer]))
     }
@@ -107,8 +113,8 @@ impl Book {
         let query = "SELECT name FROM journal_causes WHERE reference = ? AND kind = 'keeper'";
         let text: Option<String> =
             self.tables.read(query, [entry.reference.0], |row| row.get(0))?;
-        let named = text.as_deref().and_then(|it| it.strip_prefix("teller ")?.rsplit_once(' '));
-        let Some(teller) = named.map(|(name, _)| self.teller(name)).transpose()?.flatten() else {
+        let named = text.as_deref().and_then(teller_in);
+        let Some(teller) = named.map(|name| self.teller(name)).transpose()?.flatten() else {
             return Ok(());
         };
         let mut entries = self.tables.adjustments_with(entry.reference)?.into_iter();
@@ -116,6 +122,7 @@ impl Book {
             Movement::Adjustment(it) if it.direction != entry.direction => Some(it),
             _ => None,
         });
+        let since = undone.map(|_| self.start_of_drawer(&teller)).transpose()?;
         let Drawer { name, mut taken, mut handed, .. } = teller.drawer;
         let sum = match undone.unwrap_or(*entry).direction {
             Direction::Credit => &mut taken.0,
@@ -123,9 +130,7 @@ impl Book {
         };
         match undone {
             None => *sum = sum.saturating_add(entry.amount.0).min(i64::MAX as u64),
-            Some(it)
-                if self.tables.number(it.id(&self.identity.public()).0)? > Some(teller.since) =>
-            {
+            Some(it) if self.tables.number(it.id(&self.identity.public()).0)? > since => {
                 *sum = sum.saturating_sub(entry.amount.min(it.amount).0);
             }
             // That cash was in an earlier drawer.
@@ -133,6 +138,34 @@ impl Book {
         }
         let update = "UPDATE tellers SET taken = ?, handed = ? WHERE name = ?";
         self.tables.write(update, (taken.0, handed.0, name))
+    }
+
+    /// How long the journal was when the drawer of `teller` began.
+    ///
+    /// Release 0.5 did not record that. Its drawer has the teller's latest entries, as far as they add up to it.
+    fn start_of_drawer(&self, teller: &Teller) -> Result<u64> {
+        let Teller { drawer: Drawer { name, taken, handed, .. }, since: None, .. } = teller else {
+            return Ok(teller.since.unwrap_or_default());
+        };
+        let query = "SELECT reference, name FROM journal_causes WHERE kind = 'keeper'";
+        let mut entries = Vec::new();
+        for cause in self.tables.0.prepare(query)?.query_map((), |row| row.try_into())? {
+            let (reference, text): (_, String) = cause?;
+            if teller_in(&text) == Some(name)
+                && let Some(Movement::Adjustment(entry)) =
+                    self.tables.adjustments_with(Nonce(reference))?.first()
+            {
+                entries.push((self.tables.number(entry.id(&self.identity.public()).0)?, *entry));
+            }
+        }
+        entries.sort_by_key(|(line, _)| Reverse(*line));
+        let (mut taken, mut handed) = (*taken, *handed);
+        let earlier = entries.into_iter().find(|(_, entry)| {
+            let left = if entry.direction == Direction::Credit { &mut taken } else { &mut handed };
+            left.try_sub(entry.amount).map(|rest| *left = rest).is_err()
+        });
+        let since = earlier.and_then(|(line, _)| line).unwrap_or_default();
+        self.put_term(name, since, false).map(|()| since)
     }
 
     /// Also those that are removed.
