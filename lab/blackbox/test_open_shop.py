@@ -1,10 +1,14 @@
-"""Open bugs of a shop that has orders of release 0.5. Each test is expected to fail."""
+"""Open bugs of the shop. Each test is expected to fail."""
 
+import json
 import shutil
+import signal
+from functools import partial
 from urllib.error import HTTPError
 
 from known_bug import fails
 from test_town import InTown
+from upgrade.mint import HTTP, PATIENCE_S, SHOP, until
 from upgrade.wallets import Wallet
 
 
@@ -24,3 +28,24 @@ class OpenBugs(InTown):
         town.open_shop()
         with fails(1107, "HTTPError not raised", self.id()), self.assertRaises(HTTPError):
             town.transfer("orders/late/refunds", 100, "seven")
+
+    def test_a_token_does_not_wait_behind_a_payout_whose_reserve_is_silent(self) -> None:
+        town, log = self.town, self.folder / "logs/shop.log"
+        town.open_shop()
+        request = town.shop("orders", {"id": "new", "amount": 100})["request"]
+        body = json.dumps({"request": request, "token": town.ada("send", "1.00")["token"]})
+
+        def is_paid() -> bool:
+            url = f"http://{self.mint.address(SHOP)}/pay"
+            with HTTP.open(url, body.encode(), PATIENCE_S) as answer:
+                return bool(json.load(answer)["status"] == "paid")
+
+        self.mint.processes["reserve"].send_signal(signal.SIGSTOP)
+        # This returns two thirds into the payout's first wait.
+        town.shop("payouts", {"amount": 10}, "waits")
+        status = partial(self.mint.page, 0, "/status")
+        until("the mint owes it", lambda: json.loads(status() or "{}").get("unpaid_amount"))
+        until("the order is paid", is_paid)
+        with fails(1103, "it has waited the reserve out", self.id()):
+            has_waited = "a refund or payout is waiting" in log.read_text()
+            self.assertFalse(has_waited, "it has waited the reserve out")

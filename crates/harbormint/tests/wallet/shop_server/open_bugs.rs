@@ -26,19 +26,3 @@ fn an_order_whose_refund_was_taken_back_can_be_refunded_again() {
     let again = it.transfer("orders/A/refunds", "second", 100);
     fails(1102, "755", || assert_eq!(again, "done"));
 }
-
-#[test]
-fn a_customers_token_does_not_wait_behind_a_payout_whose_reserve_is_silent() {
-    let mut it = Business::open(0);
-    it.sell("A", 1000);
-    let (order, token) = (order(&it.shop.api, "B", 100), it.payer.token("send 100"));
-    it.local.pause(Node::Reserve).unwrap();
-    let log = it.local.layout().log(Node::Reserve).with_file_name("shop.log");
-    let waits =
-        || fs::read_to_string(&log).unwrap().matches("a refund or payout is waiting").count();
-    // This returns two thirds into the payout's first wait.
-    it.shop.api.post("/v1/payouts", Some("waits"), &json!({ "amount": 10, "to": it.to })).unwrap();
-    let before = waits();
-    assert_eq!(settled(|| deliver(&it.shop.api, &order, &token)), "paid");
-    fails(1103, "waited", || assert!(waits() == before, "it has waited the reserve out"));
-}

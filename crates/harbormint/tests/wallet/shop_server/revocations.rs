@@ -61,6 +61,9 @@ fn an_order_that_no_backup_has_stays_cancelled_on_an_image() {
     order(&it.shop.api, "B", 100);
     go_back(&mut it, |it| _ = it.post("orders/B/cancel", "any", &json!({})));
     it.shop.restart().unwrap();
+    // The shop's upkeep may have given the image away, and voided its key.
+    it.get("balance");
+    it.shop.api.key = it.shop.command("key add second").unwrap();
     let status = it.get("orders/B")["status"].take();
     fails(1101, "open", || assert!(status != "open", "it is open"));
 }
