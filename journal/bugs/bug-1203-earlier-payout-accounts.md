@@ -1,6 +1,6 @@
 # Without the mint, the words do not find a payout account
 
-**Open.** A separate test of the screens found it, as part of [bug 1202](bug-1202-words-after-the-mint-is-off.md).
+**Mended** for redemptions by this release. A separate test of the screens found it, as part of [bug 1202](bug-1202-words-after-the-mint-is-off.md).
 
 ## How it shows
 
@@ -19,8 +19,20 @@ A payout account's key derives from the inputs digest of its request. The ledger
 | Derive them from a few bits of the digest, and try them all | Two of a member's redemptions would now and then share an account. |
 | Have guardians deliver the inputs digest with the receipt | It changes the protocol, and the words must then be tried against the whole journal. It is the only way that can reach existing accounts. |
 
-None was built.
+## The fix
+
+None of those was built. Once the reserve has paid a payout account, both wallets leave a *hint* there: the inputs digest, signed by that account. While it is alone, or once the mint winds down, the reserve lists the hints of all accounts that hold money. A wallet whose restore still waits for the mint tries each against its words.
+
+No derivation changes, so a hint that is missing costs no more than before. All wallets read the same pages.
+
+## What it costs
+
+A redemption to the member's own account takes one more call, and a mirrored row at the reserve, which waits for no pin. The search derives one key for each payout account that holds money. The digests become public with the list.
+
+## What is left
+
+There is no hint for a redemption by release 0.5 or at a reserve of 0.5, nor if the device was lost before it had heard from the reserve, or that one call failed. Those accounts come back into reach only if the guardians are started again.
 
 ## The test
 
-`web/browser-test/reach.test.ts`, "the words reach what a lost phone had redeemed before", is expected to fail.
+`web/browser-test/reach.test.ts`, "the words reach what a lost device had redeemed before, in either wallet".

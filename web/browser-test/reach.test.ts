@@ -8,7 +8,6 @@ import type { AddressInfo } from "node:net";
 import { buffer } from "node:stream/consumers";
 import { describe, test } from "node:test";
 import { MemoryStore, Wallet } from "../core/index.ts";
-import { fails } from "../test/known-bug.ts";
 import { OURS, THEIRS } from "./bank.ts";
 import { LocalFederation, PROGRAM, TIMEOUT_MS, until } from "./federation.ts";
 import { Phone } from "./phone.ts";
@@ -91,7 +90,7 @@ describe("at a counter and a bank", () => {
 
 describe("once a wound-down mint is off", () => {
   const { mint, member, newPhone, keeper } = townWith();
-  const words = { moved: "", lost: "" };
+  const words = { moved: "", lost: "", typed: "" };
   let invite: string;
 
   async function atTheReserve(words: string): Promise<string> {
@@ -103,11 +102,32 @@ describe("once a wound-down mint is off", () => {
     return heir.fact("At the reserve");
   }
 
+  async function onTheCommandLine(name: string, words: string): Promise<string> {
+    // The search for notes gets no answer, and the wallet is made all the same.
+    const restore = ["wallet", "--folder", name, "--timeout", "3", "restore", invite];
+    await until(async () => {
+      const child = spawn(PROGRAM, restore, { cwd: mint.folder });
+      child.stdin.end(words);
+      await once(child, "exit");
+      return mint.wallet(name, "words").catch(() => {});
+    });
+    return mint.wallet(name, "--json", "account");
+  }
+
   test("the words reach what was redeemed since, or moved", async () => {
     const [ada, bo] = await Promise.all([member("2,000"), member("2,000")]);
     [words.moved, words.lost] = [await ada.words(), await bo.words()];
     for (const phone of [ada, bo]) await phone.redeem("500").then(() => phone.sees("Done"));
     await bo.page.close();
+    for (const command of [
+      ["join", mint.invite],
+      ["faucet", "900"],
+      ["deposit", "700"],
+      ["redeem", "300"],
+    ])
+      await mint.wallet("cy", ...command);
+    await mint.wallet("cy", "redeem", "200", "--key", "rent");
+    words.typed = /(?:[a-z]+ ){11}[a-z]+/.exec(await mint.wallet("cy", "--json", "words"))![0];
     await mint.amend("--wind-down", "We close.");
     await until(async () => (await fetch(`${mint.node("gateway-0").url}/amendments/1`)).ok);
     await ada.redeem("1,500");
@@ -124,22 +144,14 @@ describe("once a wound-down mint is off", () => {
     for (const pid of pids) process.kill(pid, "SIGKILL");
     await until(async () => (invite = /hminvite\w+/.exec(await keeper("go-alone"))?.[0] ?? ""));
     assert.equal(await atTheReserve(words.moved), "10,000");
-
-    // The search for notes gets no answer, and the wallet is made all the same.
-    const restore = ["wallet", "--folder", "heir", "--timeout", "3", "restore", invite];
-    await until(async () => {
-      const child = spawn(PROGRAM, restore, { cwd: mint.folder });
-      child.stdin.end(words.moved);
-      await once(child, "exit");
-      return mint.wallet("heir", "words").catch(() => {});
-    });
-    assert.match(await mint.wallet("heir", "--json", "account"), /\b10000\b/);
+    assert.match(await onTheCommandLine("heir", words.moved), /\b10000\b/);
   });
 
-  test(
-    "the words reach what a lost phone had redeemed before",
-    fails(1203, "'8,000'", async () => assert.equal(await atTheReserve(words.lost), "8,500")),
-  );
+  test("the words reach what a lost device had redeemed before, in either wallet", async () => {
+    assert.equal(await atTheReserve(words.lost), "8,500");
+    assert.equal(await atTheReserve(words.typed), "700");
+    assert.equal(JSON.parse(await onTheCommandLine("bo", words.lost)).amount, 8500);
+  });
 });
 
 test("the command line pays no account that only a successor at another reserve knows", async (t) => {

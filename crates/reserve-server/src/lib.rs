@@ -17,6 +17,7 @@ mod excerpts;
 mod fingerprints;
 mod folder;
 mod freshness;
+mod hints;
 mod local;
 mod merit;
 mod metrics;

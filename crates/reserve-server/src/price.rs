@@ -40,6 +40,11 @@ pub fn page(movements: usize, signatures: usize) -> Duration {
     LOOK_UP + Duration::from_micros(24) * (movements * signatures) as u32
 }
 
+/// Reading so many hints, and the balance of each.
+pub fn hints(count: usize) -> Duration {
+    LOOK_UP + Duration::from_micros(6) * count as u32
+}
+
 /// Opening a record of the mirror, and finding it.
 pub fn record(bytes: usize) -> Duration {
     LOOK_UP + Duration::from_nanos(4) * bytes as u32

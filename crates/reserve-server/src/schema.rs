@@ -4,7 +4,7 @@ use harbormint_crypto::ed25519::PublicKey;
 use rusqlite::{Connection, Result};
 
 use crate::{
-    arrears, bank, board, chain, copies, mirror, recorded_tips, refusals,
+    arrears, bank, board, chain, copies, hints, mirror, recorded_tips, refusals,
     tables::{Tables, decoded},
 };
 
@@ -23,6 +23,7 @@ const PARTS: &[&str] = &[
     board::SCHEMA,
     copies::SCHEMA,
     arrears::SCHEMA,
+    hints::SCHEMA,
     bank::SCHEMA,
     bank::members::SCHEMA,
     bank::statement::SCHEMA,

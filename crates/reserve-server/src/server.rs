@@ -168,6 +168,7 @@ async fn run(
         .merge(crate::recorded_tips::routes())
         .merge(crate::bank::routes())
         .merge(crate::board::routes())
+        .merge(crate::hints::routes())
         .merge(crate::freshness::routes())
         .merge(crate::mirror::server::routes())
         .merge(crate::mirror::alone::routes())
@@ -513,9 +514,9 @@ async fn show_folder(
 }
 
 #[derive(Deserialize)]
-struct Bookmark {
+pub(crate) struct Bookmark {
     #[serde(default)]
-    after: u64,
+    pub after: u64,
 }
 
 async fn transfers(

@@ -16,8 +16,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 
 use crate::{
-    Accounts, Awaited, Error, Holdings, Page, Question, Reserve, SignedTransfer, Status, Subject,
-    Terms, Transfer,
+    Accounts, Awaited, Error, Hint, Hints, Holdings, Page, Question, Reserve, SignedTransfer,
+    Status, Subject, Terms, Transfer,
     holdings::Inquiry,
     journal::redemption,
     limits::{AWAITED_HOLD, BODY_BYTES_MAX, CALL_TIMEOUT_MS},
@@ -265,10 +265,26 @@ impl Accounts for HttpReserve {
         let signed = self.get(format!("/journal?after={after}")).await?;
         self.open(signed, |page: &Page| page.after == after)
     }
+
+    async fn leave_hint(&self, hint: Signed<Hint>) -> Result<(), Error> {
+        self.post("/hints", &hint).await
+    }
+
+    async fn hints(&self, after: u64) -> Result<Hints, Error> {
+        let path = format!("/mints/{}/hints?after={after}", self.federation.id());
+        match respond(self.call(Method::GET, &path)).await? {
+            // A reserve of release 0.5 keeps none.
+            (StatusCode::NOT_FOUND, _) => Ok(Hints::default()),
+            answer => parse(answer),
+        }
+    }
 }
 
 pub(crate) async fn send<T: DeserializeOwned>(call: RequestBuilder) -> Result<T, Error> {
-    let (status, body) = respond(call).await?;
+    parse(respond(call).await?)
+}
+
+fn parse<T: DeserializeOwned>((status, body): (StatusCode, Vec<u8>)) -> Result<T, Error> {
     if status.is_success() {
         return serde_json::from_slice(&body).map_err(|_| forged());
     }

@@ -12,6 +12,7 @@ mod cursor;
 mod error;
 mod excerpts;
 mod hex_borsh;
+mod hints;
 mod holdings;
 mod journal;
 mod keeper;
@@ -33,6 +34,7 @@ pub use client::HttpReserve;
 pub use cursor::{Awaited, Cursor, CursorReport, KeepersWord, Standing, Status};
 pub use error::{Error, Refusal, Rejection};
 pub use excerpts::{Question, Subject};
+pub use hints::{Hint, Hints};
 pub use holdings::{Holdings, Inquiry, Turnover};
 pub use journal::{Movement, MovementId, Page, payout_id, redemption, refusal_id};
 pub use keeper::{Adjustment, Direction, Terms};
@@ -108,4 +110,14 @@ pub trait Accounts: Send + Sync {
 
     /// The page of the journal that follows its first `after` movements.
     fn journal(&self, after: u64) -> impl Future<Output = Result<Page, Error>> + Send;
+
+    /// Has the reserve keep a hint, if it keeps any and that account holds money.
+    fn leave_hint(&self, _: wire::Signed<Hint>) -> impl Future<Output = Result<(), Error>> + Send {
+        async { Ok(()) }
+    }
+
+    /// A page of the hints. A reserve shows them only while it is alone, or once the mint winds down.
+    fn hints(&self, _after: u64) -> impl Future<Output = Result<Hints, Error>> + Send {
+        async { Ok(Hints::default()) }
+    }
 }

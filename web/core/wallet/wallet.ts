@@ -58,6 +58,7 @@ import {
 } from "./operations/quotes.ts";
 import { quoteToken, type Quote } from "./operations/quotes.ts";
 import { beginRecovering, beginReturning, refuseKnown } from "./operations/receive.ts";
+import { findHintedAccounts } from "./operations/hints.ts";
 import { beginRestore, findAccounts } from "./operations/restore.ts";
 import { Runner } from "./operations/resume.ts";
 import { beginAnswer, beginLock, beginSend, carry, kindFor, purposeOf } from "./operations/send.ts";
@@ -217,12 +218,16 @@ export class Wallet {
 
   /** What the standing account holds, and then each payout account that this device knows. */
   async reserveAccounts(): Promise<Holding[]> {
-    const [purse, { reserve }] = [await this.#read(), this.#context];
+    const { reserve } = this.#context;
+    const read = async () => {
+      await findHintedAccounts(this.#context);
+      return holdingsOf(this.#context, await this.#read());
+    };
     // The accounts matter most while the mint is down, so it is asked for a new address only if this one fails.
-    return holdingsOf(this.#context, purse).catch(async (error: unknown) => {
+    return read().catch(async (error: unknown) => {
       await this.#upkeep.follow();
       if (this.#context.reserve === reserve) throw error;
-      return holdingsOf(this.#context, purse);
+      return read();
     });
   }
 

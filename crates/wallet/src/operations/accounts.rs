@@ -97,6 +97,7 @@ impl Wallet {
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Amount, Error> {
+        self.find_hinted_accounts(network).await?;
         let (keys, fee) = (self.account_keys()?, network.transfer_fee().await?);
         let held = at_once(keys.iter().map(|key| network.balance(account_of(key)))).await?;
         let most = funding(&held, Amount(u64::MAX), fee).err().filter(|it| *it > Amount::ZERO);
@@ -146,6 +147,7 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         amount: Amount,
     ) -> Result<SigningKey, Error> {
+        self.find_hinted_accounts(network).await?;
         let (keys, fee) = (self.account_keys()?, network.transfer_fee().await?);
         let balance = |key| network.balance(account_of(key));
         let mut held = vec![balance(&keys[0]).await?];

@@ -126,6 +126,7 @@ impl Wallet {
                 for receipt in &operation.receipts {
                     network.deliver(receipt).await?;
                 }
+                self.leave_hints(network, operation).await?;
                 if let Destination::Account(account) = to {
                     self.enrol_again(network, account).await?;
                 }

@@ -19,6 +19,7 @@ pub(crate) mod fresh;
 pub(crate) mod gather;
 pub(crate) mod given_up;
 pub(crate) mod groups;
+mod hints;
 pub(crate) mod key_tags;
 pub(crate) mod keyed;
 pub(crate) mod locked;

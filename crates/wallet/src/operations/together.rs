@@ -98,6 +98,7 @@ impl Wallet {
                     }
                 }
                 at_once(operation.receipts.iter().map(|it| network.deliver(it))).await?;
+                self.leave_hints(network, operation).await?;
                 Reply::PaidOut
             }
             _ => return Ok(None),

@@ -9,6 +9,7 @@ import { fail } from "./endings.ts";
 import { moveTo, paidOut, type Operation } from "../operation.ts";
 import { markSeen } from "../store/past.ts";
 import type { Consequence } from "./finish.ts";
+import { leaveHints } from "./hints.ts";
 import { namesLostKeyset } from "./void-notes.ts";
 
 /** The reserve pays no request that the mint has given up in a loss. That very request is then made again. */
@@ -45,6 +46,7 @@ export async function deliver(
       fail(purse, it, outcome.conflict, GIVEN_UP);
     };
   }
+  await leaveHints(context, receipts);
   const markWaiting = await enrolAgain(context, payout!.account);
   return (purse, it) => {
     markWaiting(purse);
