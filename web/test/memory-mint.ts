@@ -207,6 +207,8 @@ export class MemoryMint {
   answer(url: string, body: unknown): Uint8Array {
     const [party, path, account, query] = url.split("/");
     if (party === "reserve") {
+      // Like a reserve of release 0.5, which keeps none.
+      if (url.includes("/hints")) return new Uint8Array();
       if (path === "transfers") return this.#transfer(body as string);
       if (path === "terms") return json({ faucet: true, transfer_fee: this.transferFee });
       if (path === "mints") return this.#paid(body as string);

@@ -79,6 +79,9 @@ export const Enrolled = struct({
 
 const Recall = struct({ reserve: bytes32, member: bytes32, nonce: bytes32 });
 
+const Hint = struct({ account: bytes32, inputs_digest: bytes32 });
+const Hints = struct({ hints: list(Hint), next: option(u64) });
+
 /** Why a transfer is refused for ever. */
 export interface Refusal {
   code: number;
@@ -164,6 +167,25 @@ export class Reserve {
     return this.#call("/members/cash-recalls", JSON.stringify({ statement, signature }), () => {});
   }
 
+  /** Has the reserve keep what gives the `secret` of a payout account. One of release 0.5 keeps none. */
+  leaveHint(secret: Hex, inputsDigest: Hex): Promise<void> {
+    const statement = { account: publicKey(secret), inputs_digest: inputsDigest };
+    const signature = sign(secret, hash("reserve/hint", Hint.write(statement)));
+    return this.#call("/hints", JSON.stringify({ statement, signature }), () => {}, true);
+  }
+
+  /** The hints of all accounts that hold money, by pages. There are none while the mint is at work. */
+  async *hints(mint: Hex): AsyncGenerator<Value<typeof Hint>[]> {
+    const read = (answer: Uint8Array) =>
+      answer.length > 0 ? decodeJson(Hints, utf8(answer)) : { hints: [], next: null };
+    for (let after = 0n; ;) {
+      const page = await this.#call(`/mints/${mint}/hints?after=${after}`, undefined, read, true);
+      yield page.hints;
+      if (page.next === null || page.next <= after) return;
+      after = page.next;
+    }
+  }
+
   terms(): Promise<Terms> {
     const fromJson = (json: unknown): Terms => {
       believe(isObject(json), "these are no terms");
@@ -236,8 +258,13 @@ export class Reserve {
     return this.#call(path, body, verify);
   }
 
-  #call<T>(path: string, body: string | undefined, verify: (answer: Uint8Array) => T): Promise<T> {
-    const call = { path, body, verify, delays: [Code.noFunds] };
+  #call<T>(
+    path: string,
+    body: string | undefined,
+    verify: (answer: Uint8Array) => T,
+    mayBeAbsent = false,
+  ): Promise<T> {
+    const call = { path, body, verify, mayBeAbsent, delays: [Code.noFunds] };
     return ask(this.connection, [this.reserve.url], { party: "reserve", ...call });
   }
 }

@@ -427,9 +427,10 @@ impl Visit<'_> {
         if all {
             self.wallet.find_accounts(&self.network).await?;
         }
-        let accounts = self.wallet.accounts()?;
         self.network.timeout = self.network.timeout.min(RESUME_TIMEOUT);
-        let held = self.network.reserve_balances(&accounts).await;
+        let found = self.wallet.find_hinted_accounts(&self.network).await;
+        let accounts = self.wallet.accounts()?;
+        let held = async { found.and(Ok(self.network.reserve_balances(&accounts).await?)) }.await;
         report::account(&self.wallet, &accounts, held, all)
     }
 

@@ -3,6 +3,7 @@
 pub(crate) mod delivery;
 mod enrolment;
 pub(crate) mod findings;
+mod hints;
 pub(crate) mod join;
 mod keysets;
 mod notices;
