@@ -14,3 +14,15 @@ For 25,000 credits the reserve used 8.4, 8.3 s of CPU, where release 0.5 used 2.
 **What is left** is spread over the checksums and 24 probes of an index for each credit. Adding the checksums up in memory would have to follow each rollback of a restore, and was not tried.
 
 `the_search_for_a_look_alike_passes_no_old_transfer_and_none_of_its_own_file` still holds. No test measures the time.
+
+`lab/blackbox/books_speed.py` gave these, in one run of each side by side. The 32 cores were at a load of about 150, so only the CPU time says much.
+
+| | release 0.5 | with the fix, in the tests' build |
+|---|---|---|
+| the import, and the reserve's CPU for it | 6.7 s, 2.6 s | 13.1 s, 5.2 s |
+| a deposit | 393 ms | 423 ms |
+| a payout | 288 ms | 345 ms |
+| a shop's sales, in the first 15 s behind a default gateway | 10.1 a second | 11.8 a second |
+| a shop's payout | 239 ms | 274 ms |
+
+Those 15 s do not use the gateway's burst up, so they do not show the lasting rate of sales.
