@@ -155,6 +155,12 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [overload](overload.md): when the cores run out.
 - [one-rule-for-the-limit](one-rule-for-the-limit.md): why gateways turned away load that the mint could serve.
 - [one-window](one-window.md): one rule for overload at gateways and lanes, which is built and did not land.
+- [one-door](one-door.md): how a gateway lets work in, and why the throttle stays.
+- [one-request-one-call](one-request-one-call.md): how wallets keep from feeding a crowd, and the calls of a payment.
+- [sharing-reads](sharing-reads.md): what wallets' questions cost, and who pays.
+- [real-wallets](real-wallets.md): the benchmark's members as real wallets, and where a gateway's time goes for one.
+- [the-slowest-guardian](the-slowest-guardian.md): the size of jobs, less overhead in verifying, and why a guardian's time fell so little.
+- [first-seconds](first-seconds.md): loans for new sessions, the replay after a power cut, and the floor of a handover.
 - [flow-control](flow-control.md): guardians that stall or withhold, the gateway's limit and its hint, and runs that seemed to hang.
 
 **Finding what is wrong**

@@ -33,10 +33,10 @@ All HTTP servers have the door. Only a gateway turns away by time, and only ther
 
 | we thought | what happened | now |
 |---|---|---|
-| All calls from a socket that has not been empty for 200 ms can be refused. | Four gateways of a fifth of a core did nothing but refuse. They served **0** a second in the burst, and 463 of 1,800 a minute after it. A refusal in HTTP/2 takes about 38 µs, spread over the library, and the old wallets sent ten for each request. | One in eight goes on. With that and the new wallets they served 1,300 to 1,600 in the burst, and the backlog was gone 90 s after it. |
+| All calls from a socket that has not been empty for 200 ms can be refused. | Four gateways of a fifth of a core did nothing but refuse. They served **0** a second in the burst, and 463 of 1,800 from 70 to 90 s after it. A refusal in HTTP/2 takes about 38 µs, spread over the library, and the old wallets sent ten for each request. | One in eight goes on. With that and the new wallets they served 1,300 to 1,600 in the burst, and the backlog was gone 90 s after it. |
 | Only sources with little debt need their calls let in with them. | On separate machines all members came from ten addresses, as behind a proxy. Their questions were turned away after the handshake, so no request was accepted, so their debt never fell. One gateway served **279** a second. | Every connection's first calls are let in. Debt decides only who is paid for in advance. |
 | Eight places for each thread are enough. | In that run the gateway's host took 35% of its time, so each wake-up was slow. It turned members away while 43% idle. | Places double while the way in takes under 30 ms, up to 32 times, and fall back when it takes longer. |
-| Cores are what a gateway runs out of. | On those machines packets ran out first. A payment took 11 writes from the wallet and 8 from the gateway, since the HTTP/2 library flushes for each task. | Both ends wait one turn before they flush. That alone took the limit from about 3,400 to about 4,400 new connections a second, in one run each. |
+| Cores are what a gateway runs out of. | On those machines packets ran out first. A payment took 11 writes from the wallet and 8 from the gateway, since the HTTP/2 library flushes for each task. | Both ends wait one turn before they flush. That and the cipher below took the limit from about 3,400 to about 4,400 new connections a second, in one run each. |
 
 The second and third were changed together, so their gains are not known apart. Wallets also prefer AES-128 now, since SHA-384 took 2.3% of a gateway's machine. That gain was not measured by itself.
 
@@ -52,7 +52,7 @@ Both ran once on separate Zen 3 machines, with `long_overload.toml` at 0.6 of it
 | served a second, at each | 2,600 to 5,100 | 2,100 to 4,900 |
 | requests at the guardians, from each | 2,200 to 7,800 | 5,700 to 13,400 |
 | so an answer takes about | 1 s | 3 s |
-| the generators' results | 75 s after the load | none after 55 s, when we stopped them |
+| the generators' results | within 70 s of the load's end | none after about 110 s, when we stopped them |
 
 The threads' queue shows within a millisecond, but a full guardian only after its queue has built up and a round trip has passed. All that comes meanwhile is let in, so that loop needs a window, and the throttle is one.
 [One window](one-window.md) is the earlier attempt at a simpler one.
@@ -62,5 +62,5 @@ The threads' queue shows within a millisecond, but a full guardian only after it
 ## What is left
 
 - Calls on kept HTTP/1.1 connections at other servers wait in the fair queue, with no deadline. They all end, but slowly.
-- A crowd that fills the gateway's *link* is beyond the door. Packets are then lost before it, and what is served falls to a third.
+- A crowd that fills the gateway's *link* is beyond the door. Packets are then lost before it, and what is served falls to under half.
 - All wallets of one invite begin at its first gateway, and spread only when that turns them away.

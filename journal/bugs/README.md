@@ -79,7 +79,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [75](bug-75-late-request-in-a-restore.md): a restore succeeds without the notes of a request that is ordered meanwhile.
 - [76](bug-76-hidden-payout.md): the web wallet's history hides a payout to the member's account.
 - [77](bug-77-small-queries.md): queries of one byte take a guardian to 4 GB.
-- [78](bug-78-new-gateway.md): in a flood from hundreds of addresses, a new gateway at a busy mint was slow. **Open** for one that is not listed.
+- [78](bug-78-new-gateway.md): in a flood from hundreds of addresses, a new gateway at a busy mint was slow. **Partly mended.**
 - [79](bug-79-hashes-in-the-quarantine.md): a power cut during a joint repair leaves the chunk hashes where nobody looks.
 - [80](bug-80-quitter-and-lost-packet.md): while a cheat voted to quit, each lost packet cost a term.
 - [81](bug-81-backed-while-busy.md): the dashboard called a robbed mint "fully backed" for as long as it was busy.
@@ -379,7 +379,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [841](bug-841-unready-with-a-cut-link.md): with two guardians down and one link cut, `/ready` failed while the mint served.
 - [842](bug-842-ordering-fills-a-thin-line.md): one guardian of seven does not catch up on 0.5 Mbit/s. **Open.**
 - [843](bug-843-needed-thin-line-stalls.md): a mint that comes to need a guardian on 0.5 Mbit/s stalls. **Open.**
-- [850](bug-850-eight-addresses-take-quic.md): clients at eight addresses can keep unlisted gateways on TCP. **Open.**
+- [850](bug-850-eight-addresses-take-quic.md): clients at eight addresses can keep unlisted gateways on TCP.
 - [851](bug-851-moves-in-another-order.md): a new invite dialled dead addresses if operators typed their moves in different orders.
 - [852](bug-852-ten-seconds-of-delay.md): the mint closes while every packet takes over ten seconds. **Open.**
 - [853](bug-853-move-that-nobody-informs.md): `setup move` lost to an amendment that no running server knew.
@@ -440,7 +440,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1045](bug-1045-refused-credit-forks-the-log.md): a refused credit forked the log of an outdated folder.
 - [1046](bug-1046-one-payee-holds-up-all.md): one stranger's payee kept all members from their references.
 - [1047](bug-1047-free-lines-in-the-journal.md): a stranger's enrolments grow the journal, even with a fee. **Open.**
-- [1048](bug-1048-drawer-from-before-the-upgrade.md): an undo from an earlier drawer lowers the drawer of a teller of 0.5. **Open.**
+- [1048](bug-1048-drawer-from-before-the-upgrade.md): an undo from an earlier drawer lowers the drawer of a teller of 0.5.
 - [1060](bug-1060-reversal-is-credited.md): a reversed transfer was credited, once or twice.
 - [1061](bug-1061-batch-goes-to-one-member.md): a batch went to one member, or lost all its payers.
 - [1062](bug-1062-made-payout-stays-open.md): a payout that the bank had made stayed open, and `cancel` paid it again.
@@ -462,7 +462,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1078](bug-1078-lost-key-misreads-old-payouts.md): after a lost key a true export was refused, and a later send-back vanished.
 - [1079](bug-1079-booked-debit-is-not-counted.md): `reconcile` passed a short bank after `book`.
 - [1080](bug-1080-sound-files-are-held-back.md): a batch that fits was listed, and a statement's pages were refused.
-- [1081](bug-1081-reversal-takes-the-earlier-credit.md): a reversal undoes an equal credit of a few days before, and its own is listed. **Open.**
+- [1081](bug-1081-reversal-takes-the-earlier-credit.md): a reversal undoes an equal credit of a few days before, and its own is listed. **Partly mended.**
 - [1090](bug-1090-order-is-paid-twice-after-a-restore.md): a restored shop takes a second payment for one order.
 - [1091](bug-1091-failed-transfer-is-paid-after-a-restore.md): a restored shop pays a refund or payout that had failed.
 - [1092](bug-1092-refunds-exceed-their-order-after-a-restore.md): after a restore, refunds exceed their order.
@@ -474,15 +474,15 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1098](bug-1098-shop-answers-from-an-old-image.md): a shop on an old disk image takes a removed key, and answers from its old state. **Partly mended.**
 - [1099](bug-1099-payroll-misses-a-row-behind-a-gap.md): on a restored wallet, a payroll pays a row twice.
 - [1100](bug-1100-replaced-webhook-secret-comes-back.md): a restored shop signs its webhooks with a secret that was replaced. **Open.**
-- [1101](bug-1101-cancelled-order-is-open-after-a-restore.md): after a restore, a cancelled order takes money, and a removed code sells. **Open.**
+- [1101](bug-1101-cancelled-order-is-open-after-a-restore.md): after a restore, a cancelled order takes money, and a removed code sells. **Partly mended.**
 - [1102](bug-1102-refund-that-was-taken-back-stays-done.md): a refund that the owner has taken back stays `done`. **Open.**
 - [1103](bug-1103-slips-of-the-shops-queues.md): transfers wait for each other, pauses add up, and two shops share an event's id. **Partly mended.**
 - [1104](bug-1104-image-before-a-payout.md): an image is not noticed if only a payout of notes at hand came after it.
-- [1105](bug-1105-image-before-a-restore.md): an image from before a restore is never noticed. **Partly mended.**
+- [1105](bug-1105-image-before-a-restore.md): an image from before a restore is never noticed.
 - [1106](bug-1106-taken-back-refund-is-paid-anew.md): a restored shop pays a refund anew that was taken back.
 - [1107](bug-1107-refund-passes-for-another-order.md): after a restore, one order's refund passes for another's. **Partly mended.**
-- [1108](bug-1108-image-before-a-whole-payout.md): an image from before a payout of the whole balance is not noticed. **Open.**
-- [1109](bug-1109-refused-payout-is-paid-after-a-restore.md): a payout that an empty shop has refused is paid when it is repeated after a restore. **Open.**
+- [1108](bug-1108-image-before-a-whole-payout.md): an image from before a payout of the whole balance is not noticed.
+- [1109](bug-1109-refused-payout-is-paid-after-a-restore.md): a payout that an empty shop has refused is paid when it is repeated after a restore.
 - [1110](bug-1110-void-key-while-an-image-starts.md): a removed API key works while an image waits for the mint. **Partly mended.**
 - [1111](bug-1111-one-payout-holds-refunds-up.md): one payout that waits for the reserve holds each refund up.
 - [1120](bug-1120-half-paid-transfer.md): a half-paid transfer says that it has paid nothing.
@@ -511,7 +511,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1160](bug-1160-teller-is-told-no.md): after a restore, a teller is refused an entry that was made.
 - [1161](bug-1161-teller-commands-lose-their-answers.md): `teller add` and `teller remove` cannot be repeated.
 - [1162](bug-1162-drawer-ignores-an-undo.md): a drawer's sum counts cash that the keeper has undone.
-- [1163](bug-1163-stolen-key-passes-its-limit.md): a stolen teller's key credits more than its limit. **Open.**
+- [1163](bug-1163-stolen-key-passes-its-limit.md): a stolen teller's key credits more than its limit.
 - [1164](bug-1164-second-mint-with-other-decimals.md): a second mint with other decimals makes 5,000.00 EUR of 50.00.
 - [1165](bug-1165-founding-deletes-another-key.md): `setup run` deletes another key than its own.
 - [1166](bug-1166-original-becomes-a-copy.md): one start without a free inode makes the reserve take its own folder for a copy.
@@ -521,7 +521,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1200](bug-1200-a-sale-with-two-requests.md): a paid sale stayed open, and was paid again.
 - [1201](bug-1201-successor-at-another-reserve.md): a redemption to a successor's account could strand everything.
 - [1202](bug-1202-words-after-the-mint-is-off.md): once a wound-down mint was off, the words reached nothing at the reserve.
-- [1203](bug-1203-earlier-payout-accounts.md): without the mint, the words do not find a payout account. **Open.**
+- [1203](bug-1203-earlier-payout-accounts.md): without the mint, the words do not find a payout account. **Partly mended.**
 - [1204](bug-1204-reload-at-the-outcome.md): a reload just as a redemption ended showed an empty form.
 - [1205](bug-1205-change-made-twice.md): a payment that was cut off paid for its change twice.
 - [1206](bug-1206-cash-at-the-counter.md): cash that waited at the counter was shown nowhere.
@@ -546,9 +546,9 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1246](bug-1246-lies-of-an-ended-era.md): a cheat that stamps an ended era on its lies is not named. **Open.**
 - [1247](bug-1247-only-backups-cannot-restart.md): if only backups of the guardians are left, the guide's restart cannot begin. **Open.**
 - [1248](bug-1248-lost-payout-of-fees.md): after a restart has lost a payout of fees, the audit says "NOT backed" for good. **Open.**
-- [1300](bug-1300-crowd-stops-a-gateway.md): a crowd brings a gateway to nothing. **Open.**
-- [1301](bug-1301-questions-cap-a-gateway.md): a gateway serves at most 1,111 wallets a second. **Open.**
-- [1302](bug-1302-collapse-outlasts-a-burst.md): gateways stay collapsed after a burst or a power cut. **Open.**
+- [1300](bug-1300-crowd-stops-a-gateway.md): a crowd brings a gateway to nothing.
+- [1301](bug-1301-questions-cap-a-gateway.md): a gateway serves at most 1,111 wallets a second.
+- [1302](bug-1302-collapse-outlasts-a-burst.md): gateways stay collapsed after a burst or a power cut.
 - [1303](bug-1303-full-mirror-stops-the-reserve.md): a full mirror stops transfers, deposits and redemptions. **Open.**
 - [1304](bug-1304-panic-in-quic.md): a panic in the parser of QUIC would stop a guardian. **Open.**
 - [1305](bug-1305-conversion-stops-at-a-rotten-batch.md): `recover convert` cannot accept the loss of a rotten batch. **Open.**
@@ -557,7 +557,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1309](bug-1309-fork-from-before-the-keys.md): run files can open a fork from before the block keys. **Open.**
 - [1310](bug-1310-peak-through-faults.md): 15,000 requests a second are not held through faults. **Open.**
 - [1311](bug-1311-full-size-is-unshown.md): races, a liar and a return are not shown at full size. **Open.**
-- [1312](bug-1312-seating-pauses-the-mint.md): a change of guardians pauses the mint, and its backlog drains slowly. **Open.**
+- [1312](bug-1312-seating-pauses-the-mint.md): a change of guardians pauses the mint, and its backlog drains slowly. **Partly mended.**
 - [1313](bug-1313-higher-rates-fail.md): the highest rates, and sixteen guardians on thin lines, miss their limits. **Open.**
 - [1314](bug-1314-cold-billion-is-slow.md): a billion spent notes with a cold cache miss the limit on latency. **Open.**
 - [1315](bug-1315-redemptions-queue.md): thousands of redemptions a second take ten seconds. **Open.**
@@ -574,3 +574,9 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1327](bug-1327-smaller-untruths-of-commands.md): smaller untruths of commands and screens. **Open.**
 - [1328](bug-1328-rotations-weigh-on-workers-and-the-mirror.md): very many rotations slow a worker, and fill the mirror. **Open.**
 - [1329](bug-1329-what-the-mirror-can-miss.md): in four rare cases, the reserve's mirror can miss a change. **Open.**
+- [1400](bug-1400-strangers-take-all-files.md): the benchmark's strangers took all its open files.
+- [1420](bug-1420-a-ban-lapses-while-the-liar-lies.md): a guardian that never stopped lying was trusted again every 30 s.
+- [1440](bug-1440-first-votes-are-dropped.md): guardians that started together lost their first term.
+- [1441](bug-1441-slow-first-dials.md): they were slow to find each other.
+- [1460](bug-1460-import-builds-temporary-tables.md): an import took three times the CPU of release 0.5. **Partly mended.**
+- [1470](bug-1470-abort-of-an-ended-transaction.md): the web wallet aborted a transaction that the browser had ended.
