@@ -34,11 +34,12 @@ All HTTP servers have the door. Only a gateway turns away by time, and only ther
 | we thought | what happened | now |
 |---|---|---|
 | All calls from a socket that has not been empty for 200 ms can be refused. | Four gateways of a fifth of a core did nothing but refuse. They served **0** a second in the burst, and 463 of 1,800 from 70 to 90 s after it. A refusal in HTTP/2 takes about 38 µs, spread over the library, and the old wallets sent ten for each request. | One in eight goes on. With that and the new wallets they served 1,300 to 1,600 in the burst, and the backlog was gone 90 s after it. |
-| Only sources with little debt need their calls let in with them. | On separate machines all members came from ten addresses, as behind a proxy. Their questions were turned away after the handshake, so no request was accepted, so their debt never fell. One gateway served **279** a second. | Every connection's first calls are let in. Debt decides only who is paid for in advance. |
+| Only sources with little debt need their calls let in with them. | On separate machines all members came from ten addresses, as behind a proxy. Their questions were turned away after the handshake, so no request was accepted, so their debt never fell. One gateway served **279** a second. | Every connection's first calls are let in. Debt decides only who may pass the fair queue. |
+| A visit can pay for its first calls at the door, and get back what it has not used. | A separate review found that connections which send nothing then took 1.3 ms each. 300 a second, from many addresses, shut a member out of a guardian's pages: 2 of 24 calls were served, and all by 0.5. | A visit has *right of way* for that much. It pays as it goes, ahead of the fair queue, and only while the budget has time left. |
 | Eight places for each thread are enough. | In that run the gateway's host took 35% of its time, so each wake-up was slow. It turned members away while 43% idle. | Places double while the way in takes under 30 ms, up to 32 times, and fall back when it takes longer. |
 | Cores are what a gateway runs out of. | On those machines packets ran out first. A payment took 11 writes from the wallet and 8 from the gateway, since the HTTP/2 library flushes for each task. | Both ends wait one turn before they flush. That and the cipher below took the limit from about 3,400 to about 4,400 new connections a second, in one run each. |
 
-The second and third were changed together, so their gains are not known apart. Wallets also prefer AES-128 now, since SHA-384 took 2.3% of a gateway's machine. That gain was not measured by itself.
+Letting the first calls in and the number of places were changed together, so their gains are not known apart. Wallets also prefer AES-128 now, since SHA-384 took 2.3% of a gateway's machine. That gain was not measured by itself.
 
 ## Why the throttle and the toll stay
 

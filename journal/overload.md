@@ -55,7 +55,7 @@ On hosts that had turned slow, the version before these changes fell behind a pl
 everything or nothing, and decoded each call before it refused it.
 
 **What we did then.** The limit has since got [one rule](one-rule-for-the-limit.md). The wallet's side is
-[`retries.rs`](../crates/wallet/src/network/retries.rs).
+[`retries.rs`](../crates/wallet/src/network/retries/mod.rs).
 
 - A gateway limits its calls in flight, and refuses the rest before it decodes them.
 - There is no limit until the mint has been *strained* for two periods of 0.4 s: no quorum is free of

@@ -8,7 +8,7 @@
 
 **The cause.** The question about the [sentinel](../../docs/wallet.md#overtaken) had 5 s, and each route 2 s before the next joined in, so the fourth gateway and the guardians were never asked. The catch-up before a command had the same limit. The web wallet waited 2 s, which was one gateway's turn.
 
-**The fix.** The turns, and the pauses after "busy", are cut so that the last route is asked 2 s before the time is up, or halfway if that is later ([`retries.rs`](../../crates/wallet/src/network/retries.rs)). The web wallet's `send` does the same, and waits 5 s.
+**The fix.** The turns, and the pauses after "busy", are cut so that the last route is asked 2 s before the time is up, or halfway if that is later ([`retries.rs`](../../crates/wallet/src/network/retries/mod.rs)). The web wallet's `send` does the same, and waits 5 s.
 If still no answer comes, `balance` and `send` say so, on standard error or as `warning` in JSON. The web wallet pays as if offline then, with a warning since [bug 102](bug-102-unchecked-token-in-the-browser.md), and marks the token as spent if the answer comes later.
 
 **The tests.** `stalling_gateways_leave_time…` in `retries.rs`, `a_wallet_that_could_not_learn…` in the command line's `reports.rs`, and two of `… gateways do not have a wallet pay with spent notes` in `web/test/restores.test.ts`. All failed without the fix.

@@ -153,7 +153,7 @@ pub const DEBT_PER_REWARD: i32 = 4;
 /// So many of a connection's first calls do not wait at the door again, and are never turned away there.
 pub const VISIT_CALLS: u32 = 8;
 
-/// They are also paid for in advance while its source's debt is at most this.
+/// They also have right of way at the budget while its source's debt is at most this.
 pub const VISIT_DEBT_MAX: u32 = 64;
 
 /// Connections that have been thrown out and are not yet closed.

@@ -13,7 +13,7 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     runtime::Builder,
-    task::yield_now,
+    task::{JoinHandle, yield_now},
     time::advance,
 };
 
@@ -104,6 +104,35 @@ fn each_of_a_crowd_is_served_to_the_end_or_told_at_its_first_call_to_try_later()
     assert_eq!(served + told, ends.len(), "{served} were served, and {told} told");
     // The budget pays for about 160 a second.
     assert!(served > 500 && told > 800, "{served} were served, and {told} told");
+}
+
+/// They take a quarter of the budget of a guardian's pages. The member comes more often than any of them.
+#[test]
+fn silent_connections_from_many_addresses_do_not_keep_a_member_waiting() {
+    with_site(router().into(), 1_024, Duration::from_millis(100), async |address| {
+        let (mut silent, mut members) = (Vec::new(), Vec::new());
+        for number in 0..900 {
+            let socket = tokio::net::TcpSocket::new_v4().unwrap();
+            let host = [127, 1, (number / 250) as u8, 1 + (number % 250) as u8];
+            socket.bind((host, 0).into()).unwrap();
+            silent.push(tokio::spawn(socket.connect(address)));
+            if number % 100 == 0 {
+                assert!(members.iter().all(JoinHandle::is_finished), "after {number} connections");
+                members.push(tokio::spawn(async move {
+                    let mut stream = TcpStream::connect(address).await.unwrap();
+                    let mut heard = Vec::new();
+                    stream.write_all(b"GET / HTTP/1.0\r\n\r\n").await.unwrap();
+                    stream.read_to_end(&mut heard).await.unwrap();
+                    assert!(heard.ends_with(b"served"));
+                }));
+            }
+            for _ in 0..20 {
+                yield_now().await;
+            }
+            advance(Duration::from_secs(1) / 300).await;
+        }
+        futures::future::try_join_all(members).await.unwrap();
+    });
 }
 
 /// A gateway that is behind reads many calls at once, of which their callers have given up some.

@@ -3,22 +3,17 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::Duration,
 };
 
-use commonware_utils::sync::Mutex;
 use futures::future::OptionFuture;
 use tokio::{task::yield_now, time::Instant};
 
 use super::door::{Door, Place};
 use crate::{
-    admission::{
-        fair::{Allowance, Reservation},
-        price,
-        source::Source,
-    },
+    admission::{fair::Allowance, price, source::Source},
     limits::{READ_BYTES_PREPAID, VISIT_CALLS, VISIT_DEBT_MAX},
 };
 
@@ -27,8 +22,8 @@ pub(super) struct Visit {
     door: Door,
     source: Source,
     pub allowance: Allowance,
-    /// What was paid for those calls, until the connection has done useful work.
-    advance: Mutex<Option<Reservation>>,
+    /// Whether it has been rewarded for useful work.
+    is_settled: AtomicBool,
     /// How many calls it has made, up to [`VISIT_CALLS`].
     calls: AtomicU32,
 }
@@ -36,7 +31,7 @@ pub(super) struct Visit {
 impl Visit {
     /// Pays for the first read and any handshake, and then gives `place` to the next in the line.
     ///
-    /// A source with much debt gets no advance. Its calls wait for the budget one by one.
+    /// A source with much debt gets no right of way. Each of its steps waits its turn for the budget.
     pub async fn begin(
         (door, place): (Door, Place),
         source: Source,
@@ -45,25 +40,14 @@ impl Visit {
     ) -> Self {
         let handshake = if has_tls { price::HANDSHAKE } else { Duration::ZERO };
         let opening = handshake + price::bytes(READ_BYTES_PREPAID);
-        let has_credit = door.debt(source) <= VISIT_DEBT_MAX;
         // The door has been its fair queue already.
-        let mut advance = match has_credit.then(|| allowance.reserve_out_of_turn(opening)).flatten()
-        {
-            Some(reservation) => reservation,
-            None => allowance.pay(opening).await.into_reservation(),
-        };
-        if has_credit {
-            advance.prepay(price::VISIT);
+        if door.debt(source) <= VISIT_DEBT_MAX {
+            allowance.give_right_of_way(opening + price::VISIT);
         }
+        drop(allowance.pay(opening).await);
         yield_now().await;
         drop(place);
-        Self {
-            door,
-            source,
-            allowance,
-            advance: Mutex::new(Some(advance)),
-            calls: AtomicU32::new(0),
-        }
+        Self { door, source, allowance, is_settled: false.into(), calls: 0.into() }
     }
 
     /// Waits until a call may be handled, and gives `None` if it is turned away.
@@ -73,7 +57,7 @@ impl Visit {
         behind_since: Option<Instant>,
     ) -> Option<()> {
         let Self { door, source, allowance, .. } = &*self;
-        let (is_prepaid, mut place) = (allowance.prepaid() >= price::MESSAGE, None);
+        let (has_right_of_way, mut place) = (allowance.right_of_way() >= price::MESSAGE, None);
         let earlier = self.calls.update(Relaxed, Relaxed, |calls| VISIT_CALLS.min(calls + 1));
         if earlier == VISIT_CALLS && door.takes_calls() {
             if behind_since.is_some_and(|since| door.is_too_late(since)) {
@@ -85,7 +69,7 @@ impl Visit {
         let payment = (!is_multiplexed).then(|| allowance.pay(price::MESSAGE));
         let payment = OptionFuture::from(payment).await;
         // Both are kept while it waits for a thread, or calls would queue there.
-        if place.is_some() || payment.is_some() && !is_prepaid {
+        if place.is_some() || payment.is_some() && !has_right_of_way {
             yield_now().await;
         }
         Some(())
@@ -99,17 +83,9 @@ impl Visit {
     /// Gives the server's budget back all that the visit took, if it has done useful work.
     /// So the budget limits only visits that come to nothing.
     pub fn settle(&self) {
-        if let Some(advance) = self.advance.lock().take_if(|_| self.is_useful()) {
-            advance.refund();
+        if self.is_useful() && !self.is_settled.swap(true, Relaxed) {
+            self.allowance.refund_right_of_way();
             self.door.reward(self.source);
-        }
-    }
-}
-
-impl Drop for Visit {
-    fn drop(&mut self) {
-        if let Some(advance) = self.advance.lock().as_mut() {
-            advance.split_off(self.allowance.prepaid()).refund();
         }
     }
 }

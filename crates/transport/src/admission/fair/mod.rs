@@ -111,13 +111,19 @@ struct Account {
     earned: Notify,
     /// How many of its payments wait for the budget.
     waiting: AtomicU64,
+    right_of_way: Mutex<RightOfWay>,
+}
+
+#[derive(Default)]
+struct RightOfWay {
+    left: Duration,
+    used: Duration,
 }
 
 #[derive(Default)]
 struct Earnings {
     balance: Duration,
-    /// What it has [prepaid](Reservation::prepay), and reservations from the budget that came back
-    /// while it waited. They pay, but are no earnings.
+    /// Reservations from the budget that came back while it waited. They pay, but are no earnings.
     kept: Duration,
     as_of: Duration,
     /// The balance tends to this, from above or below.
@@ -163,7 +169,7 @@ impl Budget {
 
     /// The allowance of a new connection from `address`. It has earned nothing.
     pub fn allowance(&self, address: IpAddr) -> Allowance {
-        let (flows, (earnings, credit, earned, waiting)) =
+        let (flows, (earnings, credit, earned, waiting, right_of_way)) =
             (Flows::new(Source::from(address)), Default::default());
         Allowance(Arc::new(Account {
             budget: self.clone(),
@@ -172,6 +178,7 @@ impl Budget {
             credit,
             earned,
             waiting,
+            right_of_way,
         }))
     }
 
@@ -299,33 +306,47 @@ impl Allowance {
         }
     }
 
-    /// Pays from what is [prepaid](Self::prepaid) and from earnings, if those are enough.
+    /// Pays from earnings or by [right of way](Self::give_right_of_way), if either is enough.
     pub(crate) fn pay_at_once(&self, price: Duration) -> Option<Payment> {
         let earned = self.with_earnings(|Earnings { balance, kept, .. }| {
             let earned = price.saturating_sub(*kept);
             *balance = balance.checked_sub(earned)?;
             *kept -= price - earned;
             Some(earned)
-        })?;
+        });
+        let earned = earned.or_else(|| self.pay_out_of_turn(price).then_some(Duration::ZERO))?;
         let reservation = Reservation { payer: self.clone(), amount: price, earned };
         Some(Payment { reservation, running: Duration::ZERO })
     }
 
-    /// Takes `price` from the budget if it has that much, ahead of those who wait for work to end.
-    pub(crate) fn reserve_out_of_turn(&self, price: Duration) -> Option<Reservation> {
-        let shared = &*self.0.budget.0;
+    fn pay_out_of_turn(&self, price: Duration) -> bool {
+        let (shared, mut right) = (&*self.0.budget.0, self.0.right_of_way.lock());
+        let Some(left) = right.left.checked_sub(price) else { return false };
         let state = &mut *shared.state.lock();
         // It leaves enough for the next in the queue, who may be waiting for the budget itself.
         let needed = price + state.waiting.next_price().unwrap_or_default();
-        state.bucket.wait(shared.size, needed, (shared.now)()).is_zero().then(|| {
+        let is_there = state.bucket.wait(shared.size, needed, (shared.now)()).is_zero();
+        if is_there {
             shared.spend(state, price);
-            Reservation { payer: self.clone(), amount: price, earned: Duration::ZERO }
-        })
+            *right = RightOfWay { left, used: right.used + price };
+        }
+        is_there
     }
 
-    /// What is left of the time that it has had from the budget beforehand. It fades as earnings do.
-    pub(crate) fn prepaid(&self) -> Duration {
-        self.with_earnings(|it| it.kept)
+    /// While the budget has time left, so much of its payments need not wait for others' work to end.
+    pub(crate) fn give_right_of_way(&self, amount: Duration) {
+        self.0.right_of_way.lock().left = amount;
+    }
+
+    /// What is left of that.
+    pub(crate) fn right_of_way(&self) -> Duration {
+        self.0.right_of_way.lock().left
+    }
+
+    /// Gives the budget back what it has paid by right of way.
+    pub(crate) fn refund_right_of_way(&self) {
+        let amount = std::mem::take(&mut self.0.right_of_way.lock().used);
+        Reservation { payer: self.clone(), amount, earned: Duration::ZERO }.refund();
     }
 
     /// Pays from earnings alone, if at least `rest` is left of them afterwards.
@@ -339,15 +360,11 @@ impl Allowance {
     /// Pays for what has been done already, at once. The connection's next turn comes so much later.
     pub fn charge(&self, cost: Duration) {
         if self.pay_at_once(cost).is_none() {
-            self.overdraw(cost);
+            let shared = &*self.0.budget.0;
+            let state = &mut *shared.state.lock();
+            shared.spend(state, cost);
+            state.waiting.charge(&self.0.flows, cost);
         }
-    }
-
-    fn overdraw(&self, cost: Duration) {
-        let shared = &*self.0.budget.0;
-        let state = &mut *shared.state.lock();
-        shared.spend(state, cost);
-        state.waiting.charge(&self.0.flows, cost);
     }
 
     /// Rewards the connection for useful work.
@@ -428,13 +445,6 @@ impl Reservation {
         let earned = amount.min(self.earned);
         (self.amount, self.earned) = (self.amount - amount, self.earned - earned);
         Self { payer: self.payer.clone(), amount, earned }
-    }
-
-    /// Adds `amount` from the budget, at once. Its payer's next payments come from that, with no wait.
-    pub(crate) fn prepay(&mut self, amount: Duration) {
-        self.payer.overdraw(amount);
-        self.payer.with_earnings(|it| it.kept += amount);
-        self.amount += amount;
     }
 
     /// Gives the price back to where it came from, and with it the turn that it took.
