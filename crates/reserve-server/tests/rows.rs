@@ -368,6 +368,19 @@ fn a_seal_freezes_the_rows_and_one_successor_that_reaches_them_voids_them() {
 }
 
 #[test]
+fn a_restart_that_accepts_a_loss_may_lie_below_the_rows() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    run(&cast, folder.path(), async |reserve, _| {
+        reserve.record_tip(row(&cast, 3, 5, 0)).await.unwrap();
+        approve(&cast, &reserve, 0..7, SEAL).await;
+        let Some(Motion::Restart(below)) = restart_at(4) else { unreachable!() };
+        let motion = Some(Motion::Restart(Restart { writes_off: true, ..below }));
+        assert!(approve(&cast, &reserve, 0..4, motion.clone()).await.is_sealed());
+        assert!(!approve(&cast, &reserve, 4..5, motion).await.is_sealed());
+    });
+}
+
+#[test]
 fn a_reserve_that_went_back_is_reminded_of_true_eras_only_and_refuses_rotten_ones() {
     let (cast, [first, second]) = (Cast::new(1), [(); 2].map(|()| tempfile::tempdir().unwrap()));
     let (mut sealed, mut eras) = Default::default();

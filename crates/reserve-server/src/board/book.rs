@@ -179,15 +179,15 @@ impl Book {
         self.federations().find(|it| it.id() == mint && signed(it))
     }
 
-    /// Not even t operators restart a mint below a frozen row. A copy may lack such rows, so there
-    /// they must accept a loss. Its original may have sealed the era, so it countersigns no handover.
+    /// Operators must accept a loss to restart a mint below a frozen row, or at a copy, which may lack
+    /// such rows. Its original may have sealed the era, so it countersigns no handover.
     fn reaches_rows(&self, federation: &Federation, motion: &Motion) -> Result<bool> {
         let restart = match motion {
-            Motion::Restart(restart) => restart,
+            Motion::Restart(restart) if !restart.writes_off => restart,
             Motion::Handover(..) => return Ok(!self.rows(federation.id())?.is_copy),
             _ => return Ok(true),
         };
-        if !restart.writes_off && self.tables.is_copy()? {
+        if self.tables.is_copy()? {
             return Ok(false);
         }
         let rows = self.rows(federation.id())?.rows;
