@@ -16,6 +16,7 @@ pub struct Survey {
     /// So many guardians include a signer of every receipt.
     originals_min: usize,
     eras: Eras,
+    /// The highest block that a row shows to be final, or else the era's start.
     secured_height: u64,
     /// The highest block that more than f rows have a vote for or above, or 0.
     voted_height: u64,
@@ -47,9 +48,16 @@ pub enum Objection {
         "no ledger reaches the reserve's rows: block {secured} is final, and the longest ledger ends \
          at block {longest}. A restart from there would let spent notes be spent again. Find a data \
          folder that holds the missing blocks, and start its guardian on a copy of it. Keep every \
-         `damaged-*` folder: it may hold them, although this program cannot read them from there"
+         `damaged-*` folder: it may hold them, although this program cannot read them from there. If \
+         only backups are left, add `--accept-loss`"
     )]
     HistoryGone { secured: u64, longest: u64 },
+    #[error(
+        "no ledger reaches block {start}, at which this era began, and no restart can go back behind \
+         that. The longest ends at block {longest}. Find a later data folder or backup, and start its \
+         guardian on a copy of it. Keep every `damaged-*` folder"
+    )]
+    BeforeTheEra { start: u64, longest: u64 },
     #[error("this era is not sealed yet")]
     NotSealed,
     #[error("only {0} guardians have sealed, and a restart takes {1}. Try again in a moment")]
@@ -133,9 +141,14 @@ impl Survey {
         Self { quorum, originals_min, eras, secured_height, voted_height, inventories, absent }
     }
 
-    /// The height up to which no restart may lose anything.
+    /// The height up to which only a restart that accepts a loss may lose anything.
     pub fn secured_height(&self) -> u64 {
         self.secured_height
+    }
+
+    /// Whether every ledger is short of that.
+    pub fn is_below_the_rows(&self) -> bool {
+        self.inventories.values().all(|it| it.height < self.secured_height)
     }
 
     /// The motion to seal the era. A seal cannot be undone, so it needs a restart that can follow.
@@ -150,6 +163,9 @@ impl Survey {
             return Err(Objection::NotSealed);
         }
         let (guardian, height) = self.longest(&choices.without)?;
+        if height < self.secured_height && !choices.accept_loss {
+            return Err(Objection::HistoryGone { secured: self.secured_height, longest: height });
+        }
         let sealed = self.inventories.values().filter(|it| it.is_sealed).count();
         if sealed < self.quorum {
             return Err(Objection::TooFewSealed(sealed, self.quorum));
@@ -223,10 +239,10 @@ impl Survey {
             return Err(Objection::TooFewAnswer(self.inventories.len(), self.quorum));
         }
         let longest = self.heeded(without).map(|(id, it)| (id, it.height)).max_by_key(|it| it.1);
-        // No empty ledger is ever restarted, even if the rows are gone too.
-        let secured = self.secured_height.max(1);
-        longest.filter(|(_, height)| *height >= secured).ok_or(Objection::HistoryGone {
-            secured,
+        // No empty ledger is ever restarted.
+        let start = self.eras.restarts().last().map_or(1, |it| it.height);
+        longest.filter(|(_, height)| *height >= start).ok_or(Objection::BeforeTheEra {
+            start,
             longest: longest.map_or(0, |(_, height)| height),
         })
     }
@@ -315,10 +331,18 @@ mod tests {
     }
 
     #[test]
-    fn nothing_is_signed_below_the_rows_whatever_the_operator_chooses() {
+    fn only_an_accepted_loss_goes_below_the_rows_and_nothing_restarts_an_empty_ledger() {
         let gone = Objection::HistoryGone { secured: 5, longest: 4 };
-        assert_eq!(survey(false, &[4, 4, 0, 0], |_, _| ()).seal(), Err(gone.clone()));
-        assert_eq!(restart(&survey(true, &[4, 4, 4, 5], |_, _| ()), true, &[3]), Err(gone));
+        assert_eq!(survey(false, &[4, 4, 0, 0], |_, _| ()).seal(), Ok(Motion::Seal(Era::FIRST)));
+        assert_eq!(restart_at_risk(&survey(true, &[4; 4], |_, _| ())), Err(gone.clone()));
+        let one_reaches = survey(true, &[4, 4, 4, 5], |_, _| ());
+        assert_eq!(restart(&one_reaches, false, &[3]), Err(gone));
+        assert!(matches!(restart(&one_reaches, true, &[]), Err(Objection::Behind { .. })));
+        assert_eq!(restart(&one_reaches, true, &[3]), Ok(4));
+
+        let empty = Objection::BeforeTheEra { start: 1, longest: 0 };
+        assert_eq!(survey(false, &[0; 4], |_, _| ()).seal(), Err(empty.clone()));
+        assert_eq!(restart(&survey(true, &[0; 4], |_, _| ()), true, &[]), Err(empty));
         assert_eq!(survey(false, &[5, 5], |_, _| ()).seal(), Err(Objection::TooFewAnswer(2, 3)));
         assert_eq!(survey(false, &[0, 0, 5], |_, _| ()).seal(), Ok(Motion::Seal(Era::FIRST)));
     }

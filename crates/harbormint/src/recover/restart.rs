@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use harbormint_audit::{hear_enough, inventories, inventory};
-use harbormint_guardian::era::{Choices, Inventory, Objection, Provenance, Survey};
+use harbormint_guardian::era::{Choices, Inventory, Provenance, Survey};
 use harbormint_protocol::{
     Chain, Digest, Eras, Federation, Guardian, GuardianId, Link, Motion, ReserveInfo, Restart,
     Succession, decode, encode, limits::AMENDMENT_BYTES_MAX,
@@ -214,7 +214,7 @@ async fn survey(
         let answers = Vec::from_iter(federation.guardian_ids().zip(answers));
         let inventories = answers.iter().filter_map(|(id, it)| Some((*id, it.clone().ok()?)));
         let survey = sum_up(inventories.collect());
-        if is_last || !matches!(survey.seal(), Err(Objection::HistoryGone { .. })) {
+        if is_last || !survey.is_below_the_rows() {
             break (answers, survey);
         }
         sleep(POLL_GAP).await;
@@ -227,11 +227,19 @@ async fn survey(
             answer.as_ref().map_or_else(|why| format!("no answer: {why}"), |it| holds(it, eras));
         say(&format!("  {id:>2}  {holds:<56}  {}", guardian.name))?;
     }
-    say(&format!(
-        "The reserve's rows reach block {}. A restart keeps every receipt up to there.",
-        survey.secured_height()
-    ))?;
-    say("It keeps a later receipt only if the longest ledger above holds it.")?;
+    let secured = survey.secured_height();
+    if survey.is_below_the_rows() {
+        say(&format!(
+            "The reserve's rows reach block {secured}, and every ledger above is short of that. Look \
+             for the folders that last served. A restart without them takes `--accept-loss`, and \
+             lets spent notes be spent again."
+        ))?;
+    } else {
+        say(&format!(
+            "The reserve's rows reach block {secured}. A restart keeps every receipt up to there."
+        ))?;
+        say("It keeps a later receipt only if the longest ledger above holds it.")?;
+    }
     if operator.reserve.is_copy().await.context(NO_RESERVE)? {
         say("The reserve runs from a copy of its folder. The original may have later rows.")?;
     }

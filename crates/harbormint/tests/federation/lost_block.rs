@@ -2,14 +2,18 @@
 
 use std::{fs, time::Instant};
 
+use harbormint_protocol::OwnedNote;
+use harbormint_testkit::local::Local;
+
 use crate::{
+    audit::{audit, invite},
     backups::{copy, empty, lose_gateway},
     gate::{reboot, secure, start, stop},
-    harness::{PATIENCE, with_federation},
-    restart::recover,
+    harness::{Member, PATIENCE, payout, with_federation},
+    restart::{insist, recover, restart},
 };
 
-const BELOW_THE_ROWS: &str = "no ledger reaches the reserve's rows";
+const BEFORE_THE_ERA: &str = "at which this era began";
 
 #[test]
 fn operators_can_seal_an_era_whose_block_every_log_has_lost() {
@@ -25,41 +29,69 @@ fn operators_can_seal_an_era_whose_block_every_log_has_lost() {
         }
         start(local, 0..4);
         let (began, mut said) = (Instant::now(), recover(local, 0, "seal 0"));
-        while said.as_ref().is_err_and(|it| !it.contains(BELOW_THE_ROWS)) {
+        while said.as_ref().is_err_and(|it| !it.contains(BEFORE_THE_ERA)) {
             assert!(began.elapsed() < PATIENCE, "{said:?}");
             said = recover(local, 0, "seal 0");
         }
-        harbormint_known_bug::fails(403, BELOW_THE_ROWS, || {
+        harbormint_known_bug::fails(403, BEFORE_THE_ERA, || {
             assert!(said.is_ok(), "{}", said.unwrap_err());
         });
         stop(local, 0..4);
     });
 }
 
-/// The guide's answer to this is a signed restart with `--accept-loss`.
+/// Backs up every guardian's folder. Returns a note of 8 and one of 16 that are in those ledgers.
+async fn back_up(local: &mut Local, member: &Member) -> Vec<OwnedNote> {
+    let notes = member.deposit(&[3, 4]).await;
+    secure(local, member).await;
+    stop(local, 0..4);
+    for folder in local.guardians().map(|it| local.layout().data(it)) {
+        copy(folder.clone(), folder.with_extension("old"));
+    }
+    local.start_all().unwrap();
+    notes
+}
+
+fn start_backups(local: &mut Local) {
+    lose_gateway(local);
+    stop(local, 0..4);
+    reboot(local, 0..4);
+    empty(local, 0..4);
+    for folder in local.guardians().map(|it| local.layout().data(it)) {
+        copy(folder.with_extension("old"), folder);
+    }
+    start(local, 0..4);
+}
+
 #[test]
-fn operators_can_seal_an_era_of_which_only_backups_are_left_beside_a_sound_reserve() {
+fn a_restart_that_accepts_a_loss_reopens_backups_beside_a_sound_reserve() {
     with_federation(4, async |local, member| {
-        member.deposit(&[3]).await;
-        stop(local, 0..4);
-        let folders = Vec::from_iter(local.guardians().map(|it| local.layout().data(it)));
-        folders.iter().for_each(|it| copy(it.clone(), it.with_extension("old")));
-        local.start_all().unwrap();
+        let notes = back_up(local, &member).await;
+        member.accepted(&member.draft(&[]).paying(payout(8)).spend(&notes[..1])).await;
+        audit(&invite(local), 0, "fully backed").await;
         secure(local, &member).await;
 
-        lose_gateway(local);
-        stop(local, 0..4);
-        reboot(local, 0..4);
-        empty(local, 0..4);
-        folders.iter().for_each(|it| copy(it.with_extension("old"), it.clone()));
-        start(local, 0..4);
-        let (began, mut said) = (Instant::now(), recover(local, 0, "seal 0"));
-        while said.as_ref().is_err_and(|it| !it.contains(BELOW_THE_ROWS)) {
-            assert!(began.elapsed() < PATIENCE, "{said:?}");
-            said = recover(local, 0, "seal 0");
-        }
-        harbormint_known_bug::fails(1247, BELOW_THE_ROWS, || {
+        start_backups(local);
+        restart(local, 0, 0..3, "--accept-loss");
+        local.start_all().unwrap();
+        let request = member.draft(&[]).paying(payout(16)).spend(&notes[1..]);
+        assert_eq!(member.accepted(&request).await.receipt.fact.position.accepted_losses(), 1);
+        // The note of 8 has been paid out, and is good again.
+        audit(&invite(local), 1, "shortfall of 8.").await;
+    });
+}
+
+#[test]
+fn operators_can_seal_an_era_that_is_later_than_every_backup() {
+    with_federation(4, async |local, member| {
+        back_up(local, &member).await;
+        member.deposit(&[3]).await;
+        restart(local, 0, 0..3, "--accept-risk");
+        start_backups(local);
+        let said = insist(local, 0, "seal 1", BEFORE_THE_ERA);
+        harbormint_known_bug::fails(1451, BEFORE_THE_ERA, || {
             assert!(said.is_ok(), "{}", said.unwrap_err());
         });
+        stop(local, 0..4);
     });
 }

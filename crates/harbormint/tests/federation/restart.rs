@@ -100,16 +100,31 @@ fn a_restart_below_the_rows_is_refused_and_the_true_folders_still_reopen_the_min
         save(local, 0..4, "true");
         load(local, 0..4, "old");
         start(local, 0..4);
+        insist(local, 0, "", "every ledger above is short of that").unwrap();
         for operator in 0..4 {
-            insist(local, operator, "seal 0", "no ledger reaches the reserve's rows").unwrap_err();
             insist(local, operator, "restart 0 --accept-loss", "not sealed yet").unwrap_err();
         }
         local.kill(Node::Reserve).unwrap();
         insist(local, 0, "seal 0", "without the reserve").unwrap_err();
-
         stop(local, 0..4);
         load(local, 0..4, "true");
         local.start_all().unwrap();
+        history.check(&member).await;
+
+        // Operators who have sealed the backups have lost nothing yet.
+        stop(local, 0..4);
+        save(local, 0..4, "truer");
+        load(local, 0..4, "old");
+        start(local, 0..4);
+        (0..3).for_each(|operator| drop(insist(local, operator, "seal 0", "Signed").unwrap()));
+        for operator in 0..4 {
+            let step = "restart 0 --accept-risk";
+            insist(local, operator, step, "no ledger reaches the reserve's rows").unwrap_err();
+        }
+        stop(local, 0..4);
+        load(local, 0..4, "truer");
+        start(local, 0..4);
+        restart(local, 0, 0..3, "");
         history.check(&member).await;
     });
 }
