@@ -3,16 +3,23 @@
 
 import assert from "node:assert/strict";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
-import { hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { JOBS, type Crew } from "../core/crew.ts";
 import { Code } from "../core/errors.ts";
 import { PAGE_NOTICES } from "../core/limits.ts";
 import { Balance, Paid, Reserve, Transfer, Transfers, Verdict } from "../core/net/reserve.ts";
 import { endorsed, extend, HeadReports, Link, reportedHead } from "../core/protocol/amendments.ts";
-import type { Amendment } from "../core/protocol/amendments.ts";
+import type { Amendment, Seating } from "../core/protocol/amendments.ts";
 import { bytes32, decode, decodeJson, list, struct, u32, u64, u8 } from "../core/protocol/borsh.ts";
-import type { Codec, Hex } from "../core/protocol/borsh.ts";
-import { approved, Eras, FIRST_ERA, resolved, type Motion } from "../core/protocol/eras.ts";
+import type { Codec, Hex, Value } from "../core/protocol/borsh.ts";
+import {
+  approved,
+  beginningsOf,
+  Eras,
+  FIRST_ERA,
+  resolved,
+  type Motion,
+} from "../core/protocol/eras.ts";
 import { Federation } from "../core/protocol/federation.ts";
 import { keysetId } from "../core/protocol/keysets.ts";
 import { lock } from "../core/protocol/locks.ts";
@@ -20,7 +27,13 @@ import { expand, hashToG1, toG1, worth } from "../core/protocol/notes.ts";
 import { Answer, inputsDigest, Issued, Request } from "../core/protocol/request.ts";
 import { notesIn, requestId, Summary } from "../core/protocol/request.ts";
 import { hash, publicKey, sign, Signature } from "../core/protocol/signing.ts";
-import { Attested, AttestedDeposit, Receipt, Statement } from "../core/protocol/statements.ts";
+import {
+  Attested,
+  AttestedDeposit,
+  Receipt,
+  STAMP,
+  Statement,
+} from "../core/protocol/statements.ts";
 import type { Record, RestoreNotice } from "../core/protocol/statements.ts";
 import { InviteText } from "../core/protocol/text.ts";
 import { exampleKeyset, exampleMint, MINT_SECRETS, repeated } from "./example.ts";
@@ -28,6 +41,7 @@ import { exampleKeyset, exampleMint, MINT_SECRETS, repeated } from "./example.ts
 export class MemoryMint {
   readonly federation: Federation;
   #lostKeysets = 0;
+  #ends = 0;
   eras: Eras = [];
   /** That takes time, and `HASTY` does not look. */
   signsReceipts = false;
@@ -136,7 +150,7 @@ export class MemoryMint {
     const seating = { seats: [seat], newcomers };
     const terms = { noteFee, noticeS: 3, overlapS: 0 };
     this.#amend({ kind: "changeRoster", value: { seating, terms } });
-    this.#amend({ kind: "seatGuardian", value: seating });
+    this.#seat(seating);
     this.secrets = this.secrets.with(seat, secret);
     return leaver;
   }
@@ -148,42 +162,75 @@ export class MemoryMint {
     while (publicKey(secret) > this.federation.guardians[0]!.identity);
     const site = { peerAddress: "new:1", clientAddress: "new:2", url: "https://added" };
     const newcomers = [{ name: "Added", identity: publicKey(secret), ...site }];
-    this.#amend({ kind: "seatGuardian", value: { seats: [], newcomers } });
+    this.#seat({ seats: [], newcomers });
     this.secrets = [secret, ...this.secrets];
+  }
+
+  #seat(seating: Value<typeof Seating>): void {
+    const handover = this.#resolve({
+      kind: "handover",
+      value: { end: this.#end("neither"), seating },
+    });
+    this.#amend({ kind: "seatGuardian", value: seating });
+    this.eras = [...this.eras, handover];
   }
 
   /** As a signed restart does that goes back to before the first amendment. */
   loseAmendments(kind: "writesOff" | "neither" = "writesOff"): void {
+    this.startImages([]);
+    this.restart(kind);
+  }
+
+  /** As disk images do that are from before the first amendment, and have these eras. */
+  startImages(eras: Eras): void {
+    this.eras = eras;
     this.#lostKeysets += this.federation.keysets.count - 1;
     this.federation.forgetLinks();
     this.links.length = 0;
     this.secrets = GUARDIAN_SECRETS;
     this.#retired.clear();
-    const end = {
-      previous: FIRST_ERA,
-      height: 1n,
+  }
+
+  /** With another `reserve`, it takes nothing that former guardians lack. */
+  restart(kind: "writesOff" | "neither", reserve = RESERVE_SECRET): void {
+    const end = this.#end(kind);
+    const [previous, identity] = [publicKey(RESERVE_SECRET), publicKey(reserve)];
+    const steps: Motion[] = [
+      previous === identity
+        ? { kind: "seal", value: end.previous }
+        : { kind: "replaceReserve", value: { era: end.previous, previous, identity, url: "new" } },
+      { kind: "restart", value: end },
+    ];
+    this.eras = [...this.eras, ...steps.map((it) => this.#resolve(it, reserve))];
+  }
+
+  #end(kind: "writesOff" | "neither") {
+    const previous = beginningsOf(this.federation, this.eras).at(-1)?.era ?? FIRST_ERA;
+    // Each restart is at another block than any handover.
+    const height = BigInt(++this.#ends);
+    return {
+      previous,
+      height,
       block: FIRST_ERA,
       position: 1n,
       head: FIRST_ERA,
+      flags: { kind, value: {} },
     };
-    this.eras = [
-      this.#resolve({ kind: "seal", value: FIRST_ERA }),
-      this.#resolve({
-        kind: "restart",
-        value: { ...end, flags: { kind, value: {} } },
-      }),
-    ];
   }
 
-  #resolve(motion: Motion): Eras[0] {
+  #resolve(motion: Motion, reserve = RESERVE_SECRET): Eras[0] {
     const digest = approved(this.federation, 1n, motion);
     const approve = (guardian: number) => ({
       guardian,
       number: 1n,
       signature: sign(this.secrets[guardian]!, digest),
     });
-    const countersignature = sign(RESERVE_SECRET, resolved(this.federation, motion));
-    return { motion, approvals: [0, 1, 2].map(approve), countersignature };
+    const countersignature = sign(reserve, resolved(this.federation, motion));
+    return {
+      motion,
+      approvals: [...Array(this.federation.t).keys()].map(approve),
+      countersignature,
+    };
   }
 
   headReports(nonce: Hex, signers = [0, 1, 3]): Uint8Array {
@@ -217,7 +264,7 @@ export class MemoryMint {
     if (path === "ready") return json("ready");
     if (path === "amendments") return this.links[Number(account) - 1] ?? new Uint8Array();
     if (path === "head") return this.headReports(account!.split("?")[0]!);
-    if (path === "eras") return Eras.write(this.eras);
+    if (path?.split("?")[0] === "eras") return Eras.write(this.eras);
     if (path === "submit") return Answer.write(this.#submit(decode(Request, bytes)));
     if (path === "collect") return Issued.write(this.#issue(decode(Summary, bytes)));
     if (path === "attest-deposit") return this.#attest(decode(bytes32, bytes));
@@ -326,7 +373,9 @@ export class MemoryMint {
   }
 
   #sign(statement: Statement): Attested["attestation"][] {
-    const [head, root] = [repeated("00"), hash("leaf", Statement.write(statement))];
+    const era = beginningsOf(this.federation, this.eras).length;
+    const head = (era ? STAMP + bytesToHex(u32.write(era)) : "").padEnd(64, "0");
+    const root = hash("leaf", Statement.write(statement));
     return this.secrets.slice(0, this.federation.t).map((secret, guardian) => {
       const signed = [hexToBytes(this.federation.domain), u8.write(guardian), u64.write(0n)];
       const signature = sign(secret, hash("bulletin", ...signed, hexToBytes(head + root)));

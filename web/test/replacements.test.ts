@@ -6,9 +6,12 @@ import { Code } from "../core/errors.ts";
 import { Link, verifyLink, type Amendment } from "../core/protocol/amendments.ts";
 import { decode } from "../core/protocol/borsh.ts";
 import { Answer, Request, requestId, inputsDigest } from "../core/protocol/request.ts";
-import { verifyDeposit, verifyRefusal } from "../core/protocol/statements.ts";
+import { signersOf, verifyDeposit, verifyReceipt } from "../core/protocol/statements.ts";
+import { verifyRefusal, type Receipt } from "../core/protocol/statements.ts";
 import { MemoryMint } from "./memory-mint.ts";
 import { rejection, Simulation, SOUND, without } from "./simulation.ts";
+
+const NEW_RESERVE = "77".repeat(32);
 
 test("a sleeper learns of four newcomers from an answer that it cannot verify", async (t) => {
   const world = new Simulation(t);
@@ -105,7 +108,8 @@ test("a wallet has the gateway wait for a slow guardian whose word it needs", as
   const phone = await world.member();
   world.mint.replace(0);
   await world.run(phone.wallet.checkOvertaken());
-  world.mint.loseAmendments();
+  world.mint.startImages([]);
+  world.mint.restart("writesOff", NEW_RESERVE);
   phone.network = async (call) => {
     const [, nonce] = /\/head\/(\w+)/.exec(call.url) ?? [];
     const signers = call.url.endsWith("?over=3") ? [0, 1, 2, 3] : [0, 1, 2];
@@ -122,18 +126,88 @@ for (const [leavers, signers, isBelieved] of [
   [[0, 1], [0, 1, 2], false],
   [[0, 1, 2], [0, 1, 2, 3], false],
 ] as const) {
-  test(`after ${leavers.join()} have left, ${signers.join()} ${isBelieved ? "can" : "cannot"} lead a wallet back`, async (t) => {
+  test(`after ${leavers.join()} have left, ${signers.join()} ${isBelieved ? "can" : "cannot"} lead a wallet back without its reserve`, async (t) => {
     const world = new Simulation(t);
     const phone = await world.member();
     for (const seat of leavers) world.mint.replace(seat);
     await world.run(phone.wallet.checkOvertaken());
-    world.mint.loseAmendments();
+    world.mint.startImages([]);
+    world.mint.restart("writesOff", NEW_RESERVE);
     phone.network = async (call) => {
       const [, nonce] = /\/head\/(\w+)/.exec(call.url) ?? [];
       return nonce ? world.mint.headReports(nonce, [...signers]) : SOUND(call);
     };
     await world.run(phone.wallet.checkOvertaken());
     assert.equal(phone.wallet.mint.chain.length, isBelieved ? 0 : 2 * leavers.length);
+  });
+}
+
+test("a restart that its reserve has countersigned leads a wallet back past three replacements", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member();
+  for (const seat of [0, 1, 2]) world.mint.replace(seat);
+  await world.run(phone.wallet.checkOvertaken());
+  world.mint.loseAmendments();
+  for (const [signers, links] of [
+    [[0, 1], 6],
+    [[0, 1, 2], 0],
+  ] as const) {
+    phone.network = async (call) => {
+      const [, nonce] = /\/head\/(\w+)/.exec(call.url) ?? [];
+      return nonce ? world.mint.headReports(nonce, [...signers]) : SOUND(call);
+    };
+    await world.run(phone.wallet.checkOvertaken());
+    assert.equal(phone.wallet.mint.chain.length, links);
+  }
+});
+
+test("a wallet takes no restart from before a seating for its loss, even after it was closed", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member();
+  world.mint.restart("writesOff");
+  const images = world.mint.eras;
+  world.mint.add();
+  const handedOver = world.mint.eras;
+  await world.run(phone.wallet.checkOvertaken());
+  await phone.start();
+
+  world.mint.startImages(images);
+  await world.run(phone.wallet.checkOvertaken());
+  assert.equal(phone.wallet.mint.n, 5);
+  // A gateway can show the true eras beside the images' reports.
+  world.mint.eras = handedOver;
+  await world.run(phone.wallet.checkOvertaken());
+  assert.equal(phone.wallet.mint.n, 5);
+
+  world.mint.startImages(images);
+  world.mint.restart("writesOff");
+  await world.run(phone.wallet.checkOvertaken());
+  assert.equal(phone.wallet.mint.n, 4);
+});
+
+for (const knows of ["its handover", "a later link"]) {
+  test(`a wallet takes no receipt from the images of those who stayed in a replacement, if it knows ${knows}`, async (t) => {
+    const world = new Simulation(t);
+    const phone = await world.member(500n);
+    world.mint.signsReceipts = true;
+    const receipt = async () => {
+      const { receipts } = await world.run(phone.wallet.redeem(10n));
+      return receipts.at(-1)!;
+    };
+    const before = await receipt();
+    world.mint.replace(3);
+    if (knows === "a later link") {
+      world.mint.announce();
+      phone.network = without(/eras/);
+    }
+    await world.run(phone.wallet.checkOvertaken());
+    const after = await receipt();
+
+    const { mint } = phone.wallet;
+    const verify = (it: Receipt) => verifyReceipt(mint.roster, it, it.fact.id, it.fact.payout);
+    verify(after);
+    assert.throws(() => verify(before));
+    assert.equal(signersOf(mint, before).length, 3);
   });
 }
 

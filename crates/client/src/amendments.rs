@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 use borsh::BorshDeserialize;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use harbormint_protocol::{
-    Chain, Eras, Federation, Guardian, HeadReport, Invite, Link, Nonce, ShownReceipt, decode,
+    Chain, Eras, Federation, Guardian, HeadReport, Invite, Link, Nonce, SeatingLoss, decode,
     limits::AMENDMENT_BYTES_MAX,
 };
 use harbormint_transport::{http::proxy::Proxy, read_body};
@@ -147,11 +147,18 @@ async fn follow_and_drop<F: Future<Output = Option<Vec<HeadReport>>>>(
     let (mint, ours) = (federation.id(), federation.amendments());
     let followed = follow_with(http, federation, url).await;
     let is_unchanged = || federation.amendments().head(mint) == ours.head(mint);
+    let shared = match is_unchanged() {
+        true => count_shared(http, &ours, url).await,
+        false => Some(ours.0.len()),
+    };
+    let Some(shared) = shared else { return followed };
     let proven = async {
-        is_unchanged().then_some(())?;
-        let shared = count_shared(http, &ours, url).await.filter(|it| *it < ours.0.len())?;
         let theirs = federation.with_amendments(&Chain(ours.0[..shared].to_vec()));
         follow_with(http, &theirs, url).await.ok()?;
+        let eras = match ours.0[shared..].iter().any(|it| it.amendment.seating().is_some()) {
+            true => eras_at(http, federation, url).await.unwrap_or_default(),
+            false => Eras::default(),
+        };
 
         // The server could add lost links after the head, or leave out true ones before it.
         let (nonce, mut over) = (Nonce(rand::random()), 0);
@@ -165,18 +172,35 @@ async fn follow_and_drop<F: Future<Output = Option<Vec<HeadReport>>>>(
             if let Some(chain) = agreed(federation) {
                 break chain;
             }
-            // If t agree, but too few of them are in our roster, slower guardians may make up for that.
-            (over < reports.len() && reports.len() < theirs.n() && agreed(&theirs).is_some())
-                .then_some(())?;
+            // t agree, but too few of them are in our roster. Our reserve, or slower guardians, may make up for that.
+            let chain = agreed(&theirs)?;
+            if federation.seating_loss(&chain, &eras) == Some(SeatingLoss::Countersigned) {
+                break chain;
+            }
+            (over < reports.len() && reports.len() < theirs.n()).then_some(())?;
             over = reports.len();
         };
-        let may_drop = spares_receipt(http, federation, &chain, url).await
-            && accounts_for_seatings(http, federation, &chain, url).await;
-        (may_drop && is_unchanged()).then_some(chain)
+        (may_drop(federation, &chain, &eras) && is_unchanged()).then_some(chain)
     };
-    let Some(chain) = proven.await else { return followed };
-    federation.rely_on(&chain);
-    Ok(())
+    if shared == ours.0.len() {
+        follow_handovers(http, federation, url).await;
+    } else if let Some(chain) = proven.await {
+        federation.rely_on(&chain);
+        follow_handovers(http, federation, url).await;
+        return Ok(());
+    }
+    followed
+}
+
+/// Asks a server that has all our links for their handovers, if we lack any. It may not have them yet.
+async fn follow_handovers(http: &Client, federation: &Federation, url: &str) {
+    let roster = federation.amendments().roster_number();
+    if federation.handovers().roster_number() < roster
+        && federation.entered_eras().is_none()
+        && let Ok(Some(eras)) = get(http, url, format!("eras?roster={roster}")).await
+    {
+        federation.follow_handovers(&eras);
+    }
 }
 
 /// How many of our links the server at `url` has too. If it lacks the last, an earlier amendment that
@@ -192,49 +216,25 @@ async fn count_shared(http: &Client, ours: &Chain, url: &str) -> Option<usize> {
     Some(0)
 }
 
-/// Whether `chain` has all our seatings, or a signed restart can have lost the others.
+/// Whether `chain` has all our seatings. Or else whether a signed restart has lost the others, and has
+/// written off the [held receipt](Federation::hold_receipt) if that cannot be checked without them.
 ///
-/// Disk images of an earlier roster report their head as truly as a restarted mint does, but show no restart.
-async fn accounts_for_seatings(
-    http: &Client,
-    federation: &Federation,
-    chain: &Chain,
-    url: &str,
-) -> bool {
-    let ours = federation.amendments();
-    let kept = ours.0.iter().take_while(|it| chain.passes(federation.id(), it.amendment.id()));
-    let roster = kept.filter_map(|it| it.amendment.seating()).count() as u32;
-    roster == ours.roster_number()
-        || eras_at(http, federation, url)
-            .await
-            .is_some_and(|it| it.last_restarted_roster() >= Some(roster))
-}
-
-/// Whether the [held receipt](Federation::hold_receipt) can be checked with `chain` too, or is written off.
-///
-/// Otherwise the guardians have gone back to before a seating. The receipt is then held with the links
-/// that they need to check it, and halts them.
-async fn spares_receipt(http: &Client, federation: &Federation, chain: &Chain, url: &str) -> bool {
-    let Some(held) = federation.held_receipt().filter(|it| it.was_signed(federation)) else {
-        return true;
-    };
-    // An earlier round may have given it the very seatings that `chain` lacks.
-    let held = ShownReceipt { seatings: Vec::new(), ..held };
-    let is_spared = held.was_signed(&federation.with_amendments(chain))
-        || eras_at(http, federation, url)
-            .await
-            .is_some_and(|it| held.position() <= it.written_off());
-    if !is_spared {
+/// Disk images of an earlier roster report their head as truly as a restarted mint does.
+fn may_drop(federation: &Federation, chain: &Chain, eras: &Eras) -> bool {
+    let Some(loss) = federation.seating_loss(chain, eras) else { return true };
+    let needs_links = federation.held_receipt().is_some_and(|it| {
+        it.position() > eras.written_off()
+            && it.was_signed(federation)
+            && !it.was_signed(&federation.with_amendments(chain))
+    });
+    let is_accounted_for = loss != SeatingLoss::Unsigned && !needs_links;
+    if !is_accounted_for {
         tracing::error!(
-            position = %held.position(),
-            "the guardians have lost a change of their roster, and with it a receipt that no signed \
-             restart has written off. See \"Lost history\" in docs/recovering.md"
+            "the guardians have lost a change of their roster, and no signed restart has written \
+             that off. See \"Lost history\" in docs/recovering.md"
         );
-        let ours = federation.amendments();
-        let lost = ours.0.iter().filter(|it| !chain.passes(federation.id(), it.amendment.id()));
-        held.with_seatings(lost).into_iter().for_each(|it| federation.hold_receipt(it));
     }
-    is_spared
+    is_accounted_for
 }
 
 /// `None` if the server has no such page.

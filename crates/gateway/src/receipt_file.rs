@@ -14,7 +14,7 @@ use std::{
 
 use harbormint_client::Quorum;
 use harbormint_protocol::{
-    Chain, Digest, Federation, ShownReceipt, decode, encode, limits::FRAME_BYTES_MAX,
+    Digest, Federation, Followed, ShownReceipt, decode, encode, limits::FRAME_BYTES_MAX,
 };
 use tokio::{
     task::spawn_blocking,
@@ -48,8 +48,8 @@ pub async fn read(file: &Path, federation: &Federation) -> io::Result<Option<Sho
     let (path, followed) = (links_file(file), federation.share());
     // A file that is missing or damaged costs only its links.
     let follow = spawn_blocking(move || {
-        let chain = fs::read(path).ok().and_then(|bytes| decode::<Chain>(&bytes).ok());
-        followed.follow(&chain.unwrap_or_default().0);
+        let saved = fs::read(path).ok().and_then(|bytes| decode::<Followed>(&bytes).ok());
+        followed.resume(&saved.unwrap_or_default());
     });
     let path = file.to_owned();
     let (_, loaded) = tokio::join!(
@@ -75,8 +75,7 @@ pub async fn keep(file: Option<PathBuf>, quorum: Quorum) {
     let federation = quorum.federation();
     let mut files = file
         .map(|it| (Saved::new(links_file(&it), "amendments"), Saved::new(it, "newest receipt")));
-    let (mut held, mut head) = (None, Digest(federation.id().0));
-    let mut shown_seatings = Vec::new();
+    let (mut held, mut head) = (None, (Digest(federation.id().0), 0));
     while let Ok(furthest) = quorum.furthest_receipt().await {
         let is_news = |it: &ShownReceipt| Some(it.position()) > held && it.was_signed(federation);
         let news = furthest.filter(is_news);
@@ -84,15 +83,11 @@ pub async fn keep(file: Option<PathBuf>, quorum: Quorum) {
             held = Some(shown.position());
             federation.hold_receipt(shown.clone());
         }
-        // Guardians that have lost the receipt's roster could not check it when they were first shown it.
-        let seatings = federation.held_receipt().map(|it| it.seatings).unwrap_or_default();
-        if !seatings.is_empty() && mem::replace(&mut shown_seatings, seatings.clone()) != seatings {
-            quorum.redial();
-        }
         if let Some((links, receipt)) = &mut files {
-            let chain = federation.amendments();
-            let latest = chain.head(federation.id());
-            links.save((mem::replace(&mut head, latest) != latest).then(|| encode(&*chain))).await;
+            let handovers = federation.handovers().roster_number();
+            let latest = (federation.amendments().head(federation.id()), handovers);
+            let has_moved = mem::replace(&mut head, latest) != latest;
+            links.save(has_moved.then(|| encode(&federation.followed()))).await;
             receipt.save(news.as_ref().map(encode)).await;
         }
         sleep(RECEIPT_SAVE_GAP).await;

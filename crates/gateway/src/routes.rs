@@ -154,9 +154,17 @@ async fn head(
     encoded(reports).map_or_else(|error| problem(&error), IntoResponse::into_response)
 }
 
-/// It is paid for as [`head`] is.
-async fn eras(State(desk): State<Arc<Desk>>, Extension(payer): Extension<Arc<Payer>>) -> Response {
+/// It is paid for as [`head`] is, unless it asks only for the handovers that this gateway has.
+async fn eras(
+    State(desk): State<Arc<Desk>>,
+    Extension(payer): Extension<Arc<Payer>>,
+    RawQuery(query): RawQuery,
+) -> Response {
     let federation = desk.quorum.federation();
+    let roster = query.and_then(|it| it.strip_prefix("roster=")?.parse().ok());
+    if roster.is_some_and(|it: u32| it <= federation.handovers().roster_number()) {
+        return encode(&*federation.handovers()).into_response();
+    }
     let eras = async { Ok(quorum_eras(federation, &Proxy::default()).await) };
     let eras = payer.ask(Kind::Other, price::PAGE * federation.n() as u32, eras).await;
     encoded(eras).map_or_else(|error| problem(&error), IntoResponse::into_response)

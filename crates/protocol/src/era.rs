@@ -78,7 +78,7 @@ pub struct Resolution {
 
 /// Every seal, restart and handover of a mint, in their order. With the federation file, it proves the era.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Eras(Vec<Resolution>);
+pub struct Eras(pub(crate) Vec<Resolution>);
 
 impl Era {
     /// The era in which every mint is founded.
@@ -228,7 +228,7 @@ impl Eras {
     }
 
     /// The number of the roster that signed the last restart which was no handover.
-    pub fn last_restarted_roster(&self) -> Option<u32> {
+    pub(crate) fn last_restarted_roster(&self) -> Option<u32> {
         let last = self.0.iter().rposition(|it| matches!(it.carried.motion, Motion::Restart(_)))?;
         Some(self.motions().take(last).filter_map(Motion::seating).count() as u32)
     }
@@ -362,7 +362,7 @@ impl Eras {
         step.may_follow(&self.0, federation).then(|| self.0.push(step.clone())).is_some()
     }
 
-    fn motions(&self) -> impl Iterator<Item = &Motion> {
+    pub(crate) fn motions(&self) -> impl Iterator<Item = &Motion> {
         self.0.iter().map(|step| &step.carried.motion)
     }
 }
@@ -371,7 +371,7 @@ fn signers_after(steps: &[Resolution], federation: &Federation) -> Federation {
     federation.after_seatings(steps.iter().filter_map(|it| it.carried.motion.seating()))
 }
 
-fn reserve_after(steps: &[Resolution], federation: &Federation) -> PublicKey {
+pub(crate) fn reserve_after(steps: &[Resolution], federation: &Federation) -> PublicKey {
     let last = steps.iter().rev().find_map(Resolution::succession);
     last.map_or(federation.charter().reserve.identity, |it| it.identity)
 }

@@ -14,8 +14,9 @@ use harbormint_crypto::{Committee, bls, byte_array, ed25519};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Chain, Change, Denomination, Digest, Eras, Invite, Keyset, KeysetId, KeysetSpec, Link,
-    NoteFee, Seating, ShownReceipt, Unit, hash,
+    Account, Chain, Change, Denomination, Digest, Eras, Followed, Handovers, Invite, Keyset,
+    KeysetId, KeysetSpec, LedgerHead, Link, NoteFee, Seating, SeatingLoss, ShownReceipt, Unit,
+    hash,
     keysets::Keysets,
     limits::{
         EPOCH_BATCH_BYTES_MAX, GUARDIANS_MAX, GUARDIANS_MIN, MOVES_MAX, NOTE_FEE_MAX,
@@ -57,6 +58,10 @@ struct Learnt {
     /// Those that it has last [entered](Federation::enter).
     eras: RwLock<Option<Eras>>,
     amendments: RwLock<Arc<Chain>>,
+    /// Of the seatings in `amendments`. They change only under its lock.
+    handovers: RwLock<Arc<Handovers>>,
+    /// The [`Chain::era_min`] of `amendments`, for readers who cannot wait while a keyset is checked.
+    era_min: AtomicUsize,
     /// The ids of the amendments that [`Self::rely_on`] has taken back.
     dropped: RwLock<BTreeSet<Digest>>,
     /// The reserves that operators have named. They take over before the amendment that says so.
@@ -241,6 +246,8 @@ impl Federation {
             roster: self.learnt.roster.load(SeqCst).into(),
             eras: self.entered_eras().into(),
             amendments: RwLock::new(chain.clone()),
+            handovers: self.handovers().into(),
+            era_min: chain.era_min().into(),
             dropped: RwLock::default(),
             successors: RwLock::new(self.successors()),
             receipt: RwLock::default(),
@@ -277,6 +284,7 @@ impl Federation {
                 Arc::make_mut(&mut chain).0.push(link.clone());
             }
         }
+        self.learnt.era_min.store(chain.era_min(), SeqCst);
         self.take_amended_roster(&signers);
     }
 
@@ -299,6 +307,9 @@ impl Federation {
             let ids = chain.0.iter().map(|link| link.amendment.id());
             let mut dropped = self.learnt.dropped.write().unwrap_or_else(PoisonError::into_inner);
             dropped.extend(ids.filter(|id| !ledger.passes(self.id, *id)));
+            // A seating may have been made again, in another era.
+            *self.learnt.handovers.write().unwrap_or_else(PoisonError::into_inner) = Arc::default();
+            self.learnt.era_min.store(ledger.era_min(), SeqCst);
             *chain = Arc::new(ledger.clone());
             self.take_amended_roster(&self.after_chain(ledger));
         }
@@ -316,13 +327,27 @@ impl Federation {
         self.learnt.receipt.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
-    /// Whether its amendments should replace a `saved` chain, which another process may have written:
-    /// they are more, or it has taken back the last of those.
-    pub fn supersedes(&self, saved: &Chain) -> bool {
-        let (chain, head) = (self.amendments(), saved.head(self.id));
+    /// Its links and their handovers, to be saved.
+    pub fn followed(&self) -> Followed {
+        let chain = self.learnt.amendments.read().unwrap_or_else(PoisonError::into_inner);
+        Followed { chain: Chain::clone(&chain), handovers: Handovers::clone(&self.handovers()) }
+    }
+
+    /// Takes what an earlier run has [followed](Self::followed), as far as that is valid.
+    pub fn resume(&self, saved: &Followed) {
+        self.follow(&saved.chain.0);
+        self.follow_handovers(saved.handovers.eras());
+    }
+
+    /// Whether what it has followed should replace what is `saved`, perhaps by another process: it is
+    /// more, or it has taken back the last of those links.
+    pub fn supersedes(&self, saved: &Followed) -> bool {
+        let (chain, head) = (self.amendments(), saved.chain.head(self.id));
         let is_dropped =
             self.learnt.dropped.read().unwrap_or_else(PoisonError::into_inner).contains(&head);
-        chain.0.len() > saved.0.len() || is_dropped && !chain.passes(self.id, head)
+        let has_more_handovers = self.handovers().roster_number() > saved.handovers.roster_number();
+        chain.0.len() > saved.chain.0.len()
+            || if chain.passes(self.id, head) { has_more_handovers } else { is_dropped }
     }
 
     /// Adds the keys that `link` brings into use, for this roster, which is the one after it. Returns
@@ -640,6 +665,36 @@ impl Federation {
         self.learnt.eras.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
+    /// Those that it has [followed](Self::follow_handovers).
+    pub fn handovers(&self) -> Arc<Handovers> {
+        self.learnt.handovers.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Takes the handovers of its seatings from `eras`, if those are valid and have more of them.
+    pub fn follow_handovers(&self, eras: &Eras) {
+        let chain = self.learnt.amendments.read().unwrap_or_else(PoisonError::into_inner);
+        let Some(shown) = Handovers::of(eras, &chain, self) else { return };
+        let mut known = self.learnt.handovers.write().unwrap_or_else(PoisonError::into_inner);
+        if shown.roster_number() > known.roster_number() {
+            *known = shown.into();
+        }
+    }
+
+    /// Whether an answer with this mark can be today's. Disk images of the guardians who stayed in a
+    /// replacement sign as validly as those do, but are short of its handover.
+    pub fn is_current(&self, mark: &LedgerHead) -> bool {
+        mark.era_number() as usize >= self.learnt.era_min.load(SeqCst)
+            && self.handovers().are_reached_by(mark)
+    }
+
+    /// What a server's verified `eras` say of the seatings that its `chain` lacks. `None` if it has them all.
+    pub fn seating_loss(&self, chain: &Chain, eras: &Eras) -> Option<SeatingLoss> {
+        let ours = self.amendments();
+        let kept = ours.0.iter().take_while(|it| chain.passes(self.id, it.amendment.id()));
+        let kept = kept.filter_map(|it| it.amendment.seating()).count() as u32;
+        (kept < ours.roster_number()).then(|| self.handovers().loss(kept, eras, self))
+    }
+
     /// The mint with the roster that signs the next link of a verified `chain`.
     pub fn after_chain(&self, chain: &Chain) -> Self {
         self.after_seatings(chain.seatings())
@@ -811,6 +866,8 @@ impl TryFrom<File> for Federation {
             roster: FOUNDERS.into(),
             eras: RwLock::default(),
             amendments: RwLock::default(),
+            handovers: RwLock::default(),
+            era_min: AtomicUsize::default(),
             dropped: RwLock::default(),
             successors: RwLock::default(),
             receipt: RwLock::default(),

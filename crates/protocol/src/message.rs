@@ -98,6 +98,7 @@ impl Query {
     /// Whether some guardians of this version may not know it, and would ignore its whole frame.
     pub fn needs_own_frame(&self) -> bool {
         matches!(self, Self::Accuse(_) | Self::ExplainReadiness | Self::Era(_))
+            || matches!(self, Self::Show(shown) if !shown.seatings.is_empty())
     }
 }
 

@@ -113,7 +113,7 @@ fn load(store: Store, folder: &Path) -> Result<Wallet, Error> {
     let Membership { seed, federation, gateways } =
         store.membership()?.ok_or_else(|| Error::NoWallet(folder.into()))?;
     let keys = seed.keys(federation.id());
-    federation.follow(&store.amendments()?.0);
+    federation.resume(&store.amendments()?);
     let wallet = Wallet {
         store,
         federation: Arc::new(federation),

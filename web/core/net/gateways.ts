@@ -94,7 +94,7 @@ export class Gateways {
       verify: async (bytes) => {
         const answer = decode(Answer, bytes);
         if (answer.kind === "issued") return this.#accepted(summary, answer.value, open);
-        verifyRefusal(this.mint, answer.value, requestId(this.mint.id, summary));
+        verifyRefusal(this.mint.roster, answer.value, requestId(this.mint.id, summary));
         return { conflict: answer.value.fact.conflict };
       },
     };
@@ -187,6 +187,16 @@ export class Gateways {
   /** Only their form is checked. */
   eras(): Promise<Eras> {
     return this.#askPatiently("/eras", (bytes) => decode(Eras, bytes));
+  }
+
+  /** The same, for which a gateway need ask no guardian if it has the handover of this roster. */
+  erasUpTo(roster: number): Promise<Eras> {
+    const patienceMs = Math.min(this.connection.patienceMs, SURVEY_TIMEOUT_MS);
+    return ask({ ...this.connection, patienceMs }, this.urls, {
+      path: `/eras?roster=${roster}`,
+      mayBeAbsent: true,
+      verify: (bytes) => (bytes.length === 0 ? [] : decode(Eras, bytes)),
+    });
   }
 
   /** The gateway may wait for a slow guardian, and the wallet cannot pay without the answer. */

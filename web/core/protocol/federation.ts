@@ -55,7 +55,21 @@ export type FederationFile = Value<typeof FederationFile>;
 export type Holder = Pick<Value<typeof Guardian>, "name" | "identity" | "url">;
 
 /** What it takes to check the guardians' statements. It is plain data. */
-export type Roster = Pick<Federation, "domain" | "guardians" | "n" | "f" | "t">;
+export type Roster = Pick<Federation, "domain" | "guardians" | "n" | "f" | "t"> & {
+  /** What today's answers have reached, and those of disk images from before a seating have not. */
+  floor?: { era: number; handover?: Handover };
+};
+
+/** The step by which a roster took over. A link names no era, so the wallet keeps this beside its links. */
+export interface Handover {
+  /** The number of that roster. */
+  roster: number;
+  /** The era that each restart or handover has begun, up to this one. */
+  eras: { era: Hex; isHandover: boolean }[];
+  /** Where the ledger stood. */
+  position: bigint;
+  head: Hex;
+}
 
 /** The list of guardians after a seating. They are in the order of their keys. */
 export function reseated<T extends { identity: Hex }>(
@@ -112,6 +126,8 @@ export class Federation {
   readonly chain: { id: Hex; link: Link }[] = [];
   /** The purse's `chainCuts` when `chain` was last taken from it. */
   chainCuts = 0;
+  /** That of the last seating for which a gateway has shown one. */
+  handover?: Handover;
 
   constructor(readonly file: FederationFile) {
     const { charter, keysets } = file;
@@ -134,6 +150,7 @@ export class Federation {
   forgetLinks(): void {
     const { keysets, file, charter } = this;
     this.chain.length = 0;
+    delete this.handover;
     keysets.clear();
     for (const it of file.keysets) keysets.activate(keysets.announce(it, charter.note_fee));
   }
@@ -179,7 +196,10 @@ export class Federation {
   }
 
   get roster(): Roster {
-    return this.rosters().at(-1)!;
+    // Each seating begins an era, so that much is known without a handover once a link has followed it.
+    const era = this.rosters(this.chain.length - 1).length - 1;
+    const { handover } = this;
+    return { ...this.rosters().at(-1)!, floor: { era, ...(handover && { handover }) } };
   }
 
   /** What each new note costs now. */

@@ -2,11 +2,12 @@
 
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { believe } from "../errors.ts";
-import { PATH_DIGESTS_MAX, READ_ITEMS_MAX } from "../limits.ts";
+import { ACCEPTED_LOSS_POSITIONS, PATH_DIGESTS_MAX, READ_ITEMS_MAX } from "../limits.ts";
 import {
   bool,
   bytes,
   bytes32,
+  decode,
   equal,
   list,
   oneOf,
@@ -115,7 +116,24 @@ export function isAttested(mint: Roster, { statement, attestation }: Attested): 
   const root = path.reduce(parent, hash("leaf", Statement.write(statement)));
   const digest = hash("bulletin", hexToBytes(mint.domain), Header.write(header), hexToBytes(root));
   const guardian = mint.guardians[header.guardian];
-  return guardian !== undefined && isSigned(guardian.identity, digest, signature);
+  return !!guardian && isCurrent(mint, header) && isSigned(guardian.identity, digest, signature);
+}
+
+/** How every head after a restart or a handover begins: "hmnt-era". The era's number follows. */
+export const STAMP = "686d6e742d657261";
+
+/** Disk images of the guardians who stayed in a replacement sign as validly as those do, but in an earlier era. */
+function isCurrent({ floor }: Roster, { position, head }: Attestation["header"]): boolean {
+  const { era: eraMin = 0, handover } = floor ?? {};
+  const era = head.startsWith(STAMP) ? decode(u32, hexToBytes(head.slice(16, 24))) : 0;
+  if (era < eraMin) return false;
+  // A head is of the era of its last change. A restart that accepts a loss may begin an era with a lower number.
+  return (
+    !handover ||
+    era >= handover.eras.length ||
+    (position === handover.position && head === handover.head) ||
+    position / ACCEPTED_LOSS_POSITIONS > handover.position / ACCEPTED_LOSS_POSITIONS
+  );
 }
 
 function verifyCertificate(mint: Roster, statement: Statement, by: Attestation[]) {

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::bls::{self, BlindedMessage, EncodedPoint};
-use harbormint_protocol::{Federation, FinalRefusal, Receipt, Summary};
+use harbormint_protocol::{Certificate, Fact, Federation, FinalRefusal, Receipt, Summary};
 use rand_core::CryptoRng;
 
 /// The final answer to a request.
@@ -34,7 +34,7 @@ impl Answer {
         match self {
             Self::Issued(issued) => issued.verify(federation, summary, rng),
             Self::Refused(refusal) => {
-                refusal.fact.id == summary.id(federation.id()) && refusal.verify(federation)
+                refusal.fact.id == summary.id(federation.id()) && is_current(refusal, federation)
             }
         }
     }
@@ -50,7 +50,7 @@ impl Issued {
     ) -> bool {
         self.receipt.fact.id == summary.id(federation.id())
             && self.receipt.fact.payout == summary.terms.payout
-            && self.receipt.verify(federation)
+            && is_current(&self.receipt, federation)
             && self.signs(federation, summary, rng).unwrap_or(false)
     }
 
@@ -70,4 +70,10 @@ impl Issued {
             .collect();
         Some(self.signatures.len() == outputs.len() && bls::all_valid_blind(&items, rng))
     }
+}
+
+/// Whether today's guardians have signed it, and not their disk images.
+fn is_current(certificate: &Certificate<impl Fact>, federation: &Federation) -> bool {
+    certificate.attestations.iter().all(|it| federation.is_current(&it.header.mark))
+        && certificate.verify(federation)
 }

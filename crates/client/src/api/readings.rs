@@ -97,6 +97,7 @@ impl Readings {
 
     fn are_signed(&self, federation: &Federation) -> bool {
         self.0.is_sorted_by(|a, b| a.attestation.guardian() < b.attestation.guardian())
+            && self.0.iter().all(|it| federation.is_current(&it.attestation.header.mark))
             && self.0.iter().all(|attested| attested.signer(federation).is_some())
     }
 }

@@ -113,6 +113,16 @@ impl Receipts {
     }
 }
 
+/// `receipt` as a new session is shown it. A guardian judges the first form that it can read.
+///
+/// One that has lost a seating can check the receipt only with that link, and release 0.5 reads none.
+pub fn forms(receipt: ShownReceipt, federation: &Federation) -> impl Iterator<Item = ShownReceipt> {
+    let chain = federation.amendments();
+    let seatings = Vec::from_iter(chain.0.iter().filter(|it| it.amendment.seating().is_some()));
+    let latest = |first| receipt.clone().with_seatings(seatings[first..].iter().copied());
+    (0..seatings.len()).find_map(latest).into_iter().chain([receipt])
+}
+
 impl Kept {
     fn receipt(&self) -> Receipt {
         decode(&self.receipt).expect("we encoded it")

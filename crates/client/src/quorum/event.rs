@@ -24,8 +24,6 @@ pub enum Event {
     CrossChecked(Lies),
     Resolved(Vec<(Doubt, Result<(), Rejection>)>),
     Furthest(oneshot::Sender<Option<ShownReceipt>>),
-    /// See [`Quorum::redial`](super::Quorum::redial).
-    Redial,
     Stop,
 }
 

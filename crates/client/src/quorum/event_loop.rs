@@ -21,7 +21,12 @@ use super::{
 use crate::{
     Config, Conviction, Error, Runtime,
     caller::{Caller, Timeouts, tell_all},
-    evidence::{Evidence, Said, eras::Eras, heads::Heads, receipts::Receipts},
+    evidence::{
+        Evidence, Said,
+        eras::Eras,
+        heads::Heads,
+        receipts::{self, Receipts},
+    },
     limits::{
         BACK_SOON_TIMEOUT, BACKLOG_DELAY_TOLERATED, CROSS_CHECK_DELAY, EVENTS_PER_TURN_MAX, LINGER,
         RETRY_AFTER, SWEEP_ALL_MAX, SWEEP_INTERVAL, TURN_GAP, WRITE_QUERIES_MAX,
@@ -169,7 +174,7 @@ pub fn start<E: Runtime>(runtime: E, config: Config) -> Started {
 }
 
 impl<E: Runtime> EventLoop<E> {
-    /// Gives `inbox` back if a guardian has been added or removed, or all are to be dialled again.
+    /// Gives `inbox` back if a guardian has been added or removed.
     async fn run(mut self, mut inbox: Inbox) -> Option<Inbox> {
         let mut events = Vec::new();
         loop {
@@ -181,8 +186,7 @@ impl<E: Runtime> EventLoop<E> {
                 },
                 None => _ = receive.await,
             }
-            if self.federation.is_outgrown() || events.iter().any(|it| matches!(it, Event::Redial))
-            {
+            if self.federation.is_outgrown() {
                 events.into_iter().for_each(|event| _ = self.events.send(event));
                 return Some(inbox);
             }
@@ -191,7 +195,6 @@ impl<E: Runtime> EventLoop<E> {
             for event in events.drain(..) {
                 match event {
                     Event::Stop => return None,
-                    Event::Redial => {}
                     Event::Call(call) => self.call(call),
                     Event::Link(guardian, news) => self.news(guardian, news),
                     Event::Combined(combinations, lies) => self.combined(combinations, lies),
@@ -274,7 +277,9 @@ impl<E: Runtime> EventLoop<E> {
                 self.sessions.send(guardian, Query::DivideShares);
                 // The guardian may have lost its disk since it was last told.
                 if let Some(receipt) = self.requests.shared.furthest_receipt() {
-                    self.sessions.send(guardian, Query::Show(Box::new(receipt)));
+                    for form in receipts::forms(receipt, &self.federation) {
+                        self.sessions.send(guardian, Query::Show(Box::new(form)));
+                    }
                 }
                 self.evidence.forget_leavers();
                 for proof in self.evidence.proofs() {

@@ -126,12 +126,6 @@ impl Quorum {
         answer.await.map_err(|_| stopped())
     }
 
-    /// Begins new sessions, since each is shown only one receipt: the [held one](Federation::hold_receipt).
-    /// Calls that are under way end with an unknown outcome.
-    pub fn redial(&self) {
-        _ = self.0.events.send(Event::Redial);
-    }
-
     /// Waits until late shares are checked and any proof has reached the guardians.
     ///
     /// For a program that has had all its answers and is about to exit.

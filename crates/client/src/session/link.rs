@@ -86,7 +86,9 @@ enum End {
     Silent,
     #[error("the guardian does not read")]
     Clogged,
-    #[error("the guardian sent a frame that is malformed or not signed by it")]
+    #[error(
+        "the guardian sent a frame that is malformed, not signed by it, or from before a handover"
+    )]
     Garbled,
 }
 
@@ -288,6 +290,7 @@ impl Link {
                 Reply::Bulletin(bulletin) => {
                     let open = bulletin.open(&self.federation);
                     let own = open.filter(|open| open.header().guardian == self.guardian);
+                    let own = own.filter(|it| self.federation.is_current(&it.header().mark));
                     if own.is_none() {
                         self.unverified.notify_one();
                     }

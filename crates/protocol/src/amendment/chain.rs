@@ -66,6 +66,12 @@ impl Chain {
         self.seatings().count() as u32
     }
 
+    /// The least era that a ledger with these links has in its mark. Each seating ends one, and the next
+    /// link has changed the mark.
+    pub(crate) fn era_min(&self) -> usize {
+        self.0.iter().rev().skip(1).filter_map(|link| link.amendment.seating()).count()
+    }
+
     /// The id of the amendment by which this newcomer is to be seated, unless a later one has ended that.
     pub fn pending_replacement(&self, newcomer: &PublicKey) -> Option<Digest> {
         let last = self.0.iter().map(|it| &it.amendment).rfind(|it| it.rotation().is_some())?;

@@ -5,7 +5,10 @@ use harbormint_protocol::*;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 
-use crate::mint::{MINT, Mint, SMALL, acceptance};
+use crate::{
+    eras::carried,
+    mint::{MINT, Mint, SMALL, acceptance, mark},
+};
 
 const NONCE: Nonce = Nonce([1; 32]);
 
@@ -134,4 +137,101 @@ fn a_shown_receipt_without_seatings_has_the_bytes_of_earlier_releases() {
     assert_eq!(decode::<ShownReceipt>(&encode(&shown)).unwrap(), shown);
     shown.seatings = vec![shown.seatings[0].clone(); 100];
     assert!(decode::<ShownReceipt>(&encode(&shown)).is_err());
+}
+
+/// `eras`, with these steps by the founders of [`SMALL`] and by `reserve`.
+fn after(eras: &Eras, reserve: &SigningKey, steps: impl IntoIterator<Item = Motion>) -> Eras {
+    let resolve = |eras: Eras, it| eras.resolve(reserve, SMALL.id(), carried(&it)).unwrap();
+    steps.into_iter().fold(eras.clone(), resolve)
+}
+
+fn end(eras: &Eras, height: u64) -> Restart {
+    let (previous, ledger) = (eras.current(), mark(height, "true"));
+    Restart { previous, height, block: ledger.head, ledger, writes_off: false, amendments: None }
+}
+
+fn restarted(eras: &Eras, height: u64) -> Eras {
+    after(
+        eras,
+        &SMALL.0.reserve,
+        [Motion::Seal(eras.current()), Motion::Restart(end(eras, height))],
+    )
+}
+
+/// The same with a reserve that anybody can make up.
+fn restarted_elsewhere(eras: &Eras, height: u64) -> Eras {
+    let (reserve, url) = (SigningKey::from_seed([9; 32]), "https://new".parse().unwrap());
+    let (era, previous, identity) = (eras.current(), SMALL.0.reserve.public(), reserve.public());
+    let succession = Motion::ReplaceReserve(Succession { era, previous, identity, url });
+    after(eras, &reserve, [succession, Motion::Restart(end(eras, height))])
+}
+
+/// A client that has followed a replacement after `images`, and the eras with its handover at position 9.
+fn replaced_after(images: &Eras, reserve: &SigningKey) -> (Federation, Eras) {
+    let mut client = Client::of(&SMALL);
+    client.replace(2);
+    let seating = client.0.amendments().seatings().next().unwrap().clone();
+    let eras = after(images, reserve, [Motion::Handover(end(images, 9), seating.into())]);
+    (client.0, eras)
+}
+
+#[test]
+fn a_client_with_the_handover_knows_which_restart_has_lost_its_seating() {
+    use SeatingLoss::{Countersigned, Signed, Unsigned};
+    let images = restarted(&Eras::default(), 5);
+    let (client, true_eras) = replaced_after(&images, &SMALL.0.reserve);
+    let loss = |eras: &Eras| client.seating_loss(&Chain::default(), eras).unwrap();
+    assert_eq!([&Eras::default(), &images].map(loss), [Unsigned, Signed]);
+
+    client.follow_handovers(&true_eras);
+    let sealed = after(&images, &SMALL.0.reserve, [Motion::Seal(images.current())]);
+    for eras in [&Eras::default(), &images, &sealed, &true_eras, &restarted(&true_eras, 12)] {
+        assert_eq!(loss(eras), Unsigned);
+    }
+    assert_eq!(loss(&restarted_elsewhere(&images, 6)), Signed);
+    assert_eq!(loss(&restarted(&images, 6)), Countersigned);
+    // The backups may be older than the first restart.
+    assert_eq!(loss(&restarted(&Eras::default(), 4)), Countersigned);
+    assert_eq!(client.seating_loss(&client.amendments(), &images), None);
+}
+
+#[test]
+fn only_marks_from_the_handover_on_are_current_until_its_seating_is_dropped() {
+    let (client, eras) = replaced_after(&restarted(&Eras::default(), 5), &SMALL.0.reserve);
+    let of_images = [mark(8, "true"), mark(9, "other").stamped(1), mark(99, "other").stamped(1)];
+    assert!(of_images.iter().all(|it| client.is_current(it)));
+
+    client.follow_handovers(&eras);
+    let next_run = SMALL.federation().clone();
+    next_run.resume(&decode(&encode(&client.followed())).unwrap());
+    let after_a_loss = mark(1_000_000_000_004, "other").stamped(1);
+    for it in [&client, &next_run] {
+        assert!(of_images.iter().all(|mark| !it.is_current(mark)));
+        for mark in [mark(9, "true"), mark(10, "true").stamped(2), after_a_loss] {
+            assert!(it.is_current(&mark));
+        }
+    }
+    client.rely_on(&Chain::default());
+    assert!(of_images.iter().all(|it| client.is_current(it)));
+}
+
+#[test]
+fn a_client_follows_no_handover_that_its_links_do_not_bear_out() {
+    let first = Eras::default();
+    let (client, true_eras) = replaced_after(&first, &SMALL.0.reserve);
+    let (_, other) =
+        Dealt::newcomer(SMALL.federation(), GuardianId(0), &mut ChaCha20Rng::seed_from_u64(1));
+    let made_up = SigningKey::from_seed([9; 32]);
+    for eras in [
+        after(&first, &SMALL.0.reserve, [Motion::Handover(end(&first, 9), other.into())]),
+        replaced_after(&first, &made_up).1,
+        replaced_after(&restarted_elsewhere(&first, 5), &made_up).1,
+    ] {
+        client.follow_handovers(&eras);
+        // These are the bytes that earlier releases have saved.
+        assert_eq!(encode(&client.followed()), encode(&*client.amendments()));
+    }
+    let saved = client.followed();
+    client.follow_handovers(&true_eras);
+    assert!(client.supersedes(&saved) && !client.supersedes(&client.followed()));
 }

@@ -24,7 +24,7 @@ impl Wallet {
         self.store.transact(|| {
             self.drop_void_notes()?;
             if !self.awaits_lost_keyset()? {
-                self.store.set_amendments(&self.federation.amendments())?;
+                self.store.set_amendments(&self.federation.followed())?;
             }
             Ok(())
         })

@@ -20,7 +20,7 @@ use std::{
 
 use borsh::BorshDeserialize;
 use harbormint_anchor::DirectoryId;
-use harbormint_protocol::{Chain, Digest, Federation, NoticeId, Payee, Salt, decode, encode};
+use harbormint_protocol::{Digest, Federation, Followed, NoticeId, Payee, Salt, decode, encode};
 pub(crate) use notes::{Exposure, Secret, State};
 use parking_lot::ReentrantMutex;
 use rusqlite::{
@@ -269,12 +269,12 @@ impl Store {
         }
     }
 
-    pub fn amendments(&self) -> Result<Chain> {
+    pub fn amendments(&self) -> Result<Followed> {
         self.connection.lock().query_row("SELECT amendments FROM wallet", (), |row| decoded(row, 0))
     }
 
-    pub fn set_amendments(&self, chain: &Chain) -> Result<()> {
-        self.write("UPDATE wallet SET amendments = ?", [encode(chain)])
+    pub fn set_amendments(&self, followed: &Followed) -> Result<()> {
+        self.write("UPDATE wallet SET amendments = ?", [encode(followed)])
     }
 
     pub fn set_mint(&self, federation: &Federation, gateways: &[String]) -> Result<()> {

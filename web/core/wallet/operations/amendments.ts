@@ -11,8 +11,8 @@ import {
   verifyLink,
   type Link,
 } from "../../protocol/amendments.ts";
-import { restartsOf } from "../../protocol/eras.ts";
-import { Federation } from "../../protocol/federation.ts";
+import { beginningsOf, handoverIn, signerOfLoss, type Beginning } from "../../protocol/eras.ts";
+import { Federation, type Roster } from "../../protocol/federation.ts";
 import { isAttested, type Receipt } from "../../protocol/statements.ts";
 import { UpdateText } from "../../protocol/text.ts";
 import { reroute, type Context } from "../context.ts";
@@ -24,13 +24,16 @@ const RECENT_OPERATIONS = 16;
 
 /** Fetches and keeps the links that are new. Gateways that give no answer hold up nothing else. */
 export async function follow(context: Context, source?: Gateways): Promise<void> {
-  await followBy(context, () => (source ?? context.gateways).nextLink()).catch(ignoreSilence);
+  await followBy(context, () => (source ?? context.gateways).nextLink())
+    .then(() => followHandover(context, source))
+    .catch(ignoreSilence);
 }
 
 /** The same of every gateway, since nobody signs that there is no further link. It throws if all are silent. */
 export async function survey(context: Context): Promise<void> {
   const drops = context.gateways.urls.map((url) => dropLost(context, url).catch(ignoreSilence));
   await Promise.all([...drops, followBy(context, () => context.gateways.anyNextLink())]);
+  await followHandover(context).catch(ignoreSilence);
 }
 
 /** For a link that may exist. One gateway could withhold it, so each is asked until the wallet `hasLearned`. */
@@ -75,20 +78,27 @@ async function dropLost(context: Context, url: string): Promise<void> {
   // Their roster may be another than ours, so the reports can be checked only with their links.
   const theirs = new Federation(mint.file);
   const source = new Gateways(connection, theirs, [url]);
+  const keptRoster = () =>
+    mint.rosters(mint.chain.filter(({ link }) => hasFollowed(theirs, link)).length).length - 1;
+  const theirEras = async () => beginningsOf(theirs, await source.eras());
   while (!isAgreed(mint, theirs, answers)) {
     const link = await source.nextLink();
     if (link) {
       extend(theirs, link);
       continue;
     }
-    // If t agree, but too few of them are in our roster, slower guardians may make up for that.
+    if (!isAgreed(theirs, theirs, answers)) return;
+    // t agree, but too few of them are in our roster. Our reserve, or slower guardians, may make up for that.
+    if (signerOfLoss(mint, keptRoster(), await theirEras()) === "reserve") break;
     const count: number = answers.reports.length;
-    if (count >= theirs.n || !isAgreed(theirs, theirs, answers)) return;
+    if (count >= theirs.n) return;
     answers = await source.moreHeads(answers);
     if (answers.reports.length <= count) return;
   }
   if (headOf(theirs) === ours) return;
-  if (!(await accountsForSeatings(context, source))) return;
+  const kept = keptRoster();
+  const losesSeating = kept < mint.rosters().length - 1;
+  if (losesSeating && !(await isWrittenOff(context, theirs, kept, await theirEras()))) return;
   const links = theirs.chain.map(({ link }) => link);
   // A link that has come since the guardians were asked may be newer than their word.
   await context.store.update((purse) => {
@@ -100,19 +110,18 @@ async function dropLost(context: Context, url: string): Promise<void> {
 }
 
 /**
- * Whether the mint as `source` has it has all our seatings, or a signed restart can have lost the others.
- * Disk images of an earlier roster report their head as truly as a restarted mint does, but show no restart.
+ * Whether a signed restart has lost our seatings after the roster `kept`, and has written off the receipts that need
+ * those. Disk images of an earlier roster report their head as truly as a restarted mint does.
  */
-async function accountsForSeatings({ mint, store }: Context, source: Gateways): Promise<boolean> {
-  const kept = mint.chain.filter(({ link }) => hasFollowed(source.mint, link)).length;
-  const [rosters, shared] = [mint.rosters(), mint.rosters(kept).length];
-  if (shared === rosters.length) return true;
-  const restarts = restartsOf(source.mint, await source.eras());
-  if (!restarts.some(({ roster }) => roster >= shared - 1)) return false;
-
-  // That restart may be older than the images. Then it has not written off what the lost rosters have signed.
-  const losses = BigInt(restarts.filter(({ writesOff }) => writesOff).length);
-  const isBy = (some: typeof rosters, { fact, attestations }: Receipt) => {
+async function isWrittenOff(
+  { mint, store }: Context,
+  theirs: Federation,
+  kept: number,
+  beginnings: Beginning[],
+): Promise<boolean> {
+  if (!signerOfLoss(mint, kept, beginnings)) return false;
+  const losses = BigInt(beginnings.filter(({ writesOff }) => writesOff).length);
+  const isBy = (some: Roster[], { fact, attestations }: Receipt) => {
     const statement = { kind: "accepted", value: fact } as const;
     return some.some((it) =>
       attestations.every((attestation) => isAttested(it, { statement, attestation })),
@@ -120,12 +129,23 @@ async function accountsForSeatings({ mint, store }: Context, source: Gateways): 
   };
   const isLost = (it: Receipt) =>
     it.fact.position / ACCEPTED_LOSS_POSITIONS >= losses &&
-    isBy(rosters.slice(shared), it) &&
-    !isBy(source.mint.rosters(), it);
+    isBy(mint.rosters().slice(kept + 1), it) &&
+    !isBy(theirs.rosters(), it);
   const recent = await store.look((it) =>
     operationsBetween(it, nextNumber(it) - RECENT_OPERATIONS),
   );
   return !recent.flatMap(({ receipts }) => receipts).some(isLost);
+}
+
+/** Asks for the handover of the last seating, if the wallet lacks that. It may be yet to come. */
+async function followHandover(context: Context, source = context.gateways): Promise<void> {
+  const { mint } = context;
+  const [roster, known] = [mint.rosters().length - 1, () => mint.handover?.roster ?? 0];
+  if (known() === roster) return;
+  const handover = handoverIn(mint, await source.erasUpTo(roster));
+  if (!handover || handover.roster <= known()) return;
+  mint.handover = handover;
+  await write(context);
 }
 
 async function followBy(context: Context, next: () => Promise<Link | undefined>): Promise<void> {

@@ -136,6 +136,9 @@ export function shareLinks(purse: Purse, mint: Federation): void {
       purse.isKeysetClosed = false;
     if (purse.linkCount === purse.amendments?.length) delete purse.amendments;
   }
+  const isLater = (mint.handover?.roster ?? 0) > (purse.handover?.roster ?? 0);
+  const handover = isLater ? mint.handover : purse.handover;
+  if (handover) mint.handover = purse.handover = handover;
 }
 
 /** Stores these links in place of the purse's. Each tab's mint takes them with its next transaction. */
@@ -143,6 +146,7 @@ export function replaceLinks(purse: Purse, links: Link[]): void {
   purse.chainCuts = (purse.chainCuts ?? 0) + 1;
   purse.isKeysetClosed = false;
   delete purse.linkCount;
+  delete purse.handover;
   for (const link of links) addLink(purse, link);
 }
 

@@ -4,7 +4,7 @@ import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import type { BankAccount } from "../../net/reserve.ts";
 import type { Amendment } from "../../protocol/amendments.ts";
 import { random32, type Hex } from "../../protocol/borsh.ts";
-import type { Federation, FederationFile } from "../../protocol/federation.ts";
+import type { Federation, FederationFile, Handover } from "../../protocol/federation.ts";
 import { worth, type Note } from "../../protocol/notes.ts";
 import { formatAmount } from "../../protocol/unit.ts";
 import { startOf, type Counters } from "../operations/counters.ts";
@@ -32,6 +32,7 @@ export interface Purse extends Counters {
   linkCount?: number;
   /** How often it has dropped links that a signed restart had lost. A tab that counts fewer drops its own. */
   chainCuts?: number;
+  handover?: Handover;
   /** A chain that was stored without its endorsements. It gives the addresses until the links reach as far. */
   amendments?: Amendment[];
   /** A request for notes in the active keyset has been refused for good, as any other would be. */

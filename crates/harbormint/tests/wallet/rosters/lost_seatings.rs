@@ -1,6 +1,10 @@
 //! Clients keep a seating that disk images lack, and drop one that a signed restart has lost.
 
-use harbormint_client::amendments::{follow_gateway, follow_guardian};
+use harbormint_client::{
+    Config, Quorum,
+    amendments::{follow_gateway, follow_guardian},
+};
+use harbormint_protocol::Followed;
 use harbormint_transport::http::proxy::Proxy;
 
 use super::*;
@@ -38,6 +42,16 @@ impl Changing<'_> {
         until(|| self.gateway_lacks(1));
     }
 
+    /// Has the client of [`Self::links_after_asking`] ask the gateway once more, as any does that is online.
+    fn follow_handovers(&self) {
+        let (url, proxy) = (self.local.url(GATEWAY), Proxy::default());
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        until(|| {
+            _ = runtime.block_on(follow_gateway(&self.known, &url, &proxy));
+            self.known.handovers().roster_number() == self.known.roster_number()
+        });
+    }
+
     fn servers(&self) -> [String; 2] {
         [self.local.url(GATEWAY), pages(&self.local, 0)]
     }
@@ -67,7 +81,9 @@ fn a_client_takes_no_restart_from_before_a_seating_for_its_loss() {
     let mut followed = None;
     mint.lose(|mint| {
         mint.change(None, true);
-        alice.succeeds("redeem 10");
+        // Neither has a receipt of the new roster.
+        alice.succeeds("balance");
+        mint.follow_handovers();
         followed = Some(update());
     });
     for way in ["", " --direct"] {
@@ -76,11 +92,94 @@ fn a_client_takes_no_restart_from_before_a_seating_for_its_loss() {
         assert_eq!(Some(update()), followed);
     }
 
-    // This client has no receipt of the lost roster.
-    let links = mint.links_after_asking(&pages(&mint.local, 0));
-    harbormint_known_bug::fails(1017, "has dropped the seating", || {
-        assert!(links > 0, "it has dropped the seating");
+    for url in mint.servers() {
+        assert_eq!(mint.links_after_asking(&url), mint.known.amendments().0.len());
+    }
+    mint.restart(1, "--accept-loss");
+    for url in mint.servers() {
+        until(|| mint.links_after_asking(&url) == 0);
+    }
+}
+
+/// The three who stayed are a quorum of both rosters, so their images sign valid receipts.
+#[test]
+fn a_wallet_that_has_followed_a_replacement_takes_no_token_from_the_images_of_those_who_stayed() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut mint = Changing::found(folder.path());
+    let alice = Member::funded(&mint.local, folder.path());
+    let [bob, carol, unaware] =
+        ["bob", "carol", "unaware"].map(|it| Member::join(&mint.local, folder.path().join(it)));
+    let tokens = [(); 3].map(|()| alice.token("send 100"));
+    mint.lose(|mint| {
+        mint.change(Some(3), true);
+        bob.succeeds("balance");
+        // She learns the links offline, and so no handover.
+        let mut offline = carol.start("receive --offline -");
+        let update = MintUpdate(mint.known.amendments().0.clone());
+        writeln!(offline.stdin.take().unwrap(), "{update}").unwrap();
+        assert!(offline.wait_with_output().unwrap().status.success());
     });
+    mint.stop(&[3]);
+    unaware.succeeds(&format!("receive {}", tokens[0]));
+    let payees = [
+        bob.start(&format!("receive {} --timeout 6", tokens[1])),
+        carol.start(&format!("receive {} --timeout 6 --direct", tokens[2])),
+    ];
+    for payee in payees {
+        let said = payee.wait_with_output().unwrap();
+        assert_eq!(said.status.code(), Some(3), "{said:?}");
+    }
+}
+
+/// Members who wait at a gateway may be served within moments, so it has no time to find out what the guardians lack.
+#[test]
+fn images_from_before_a_replacement_halt_for_the_first_receipt_that_a_session_shows() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut mint = Changing::found(folder.path());
+    let alice = Member::funded(&mint.local, folder.path());
+    let token = alice.token("send 100");
+    let mut saved = None;
+    mint.lose(|mint| {
+        mint.change(Some(3), true);
+        // The receipt now needs the newcomer.
+        mint.stop(&[0]);
+        mint.receive(&Member::join(&mint.local, folder.path().join("bob")), &token);
+        saved = Some(decode::<ShownReceipt>(&fs::read(mint.receipt_file()).unwrap()).unwrap());
+    });
+    let config = Config { shown: saved.map(Box::new), ..Config::new(mint.known.clone().into()) };
+    let show = |context| async {
+        let _sessions = Quorum::start(context, config);
+        thread::scope(|scope| {
+            scope.spawn(|| FOUNDERS.iter().for_each(|it| until(|| mint.has_halted(*it))));
+        });
+    };
+    harbormint_runtime::without_disk(2, show).unwrap();
+}
+
+#[test]
+fn a_gateway_and_a_wallet_drop_three_lost_replacements_while_the_one_who_stayed_is_dead() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut mint = Changing::found(folder.path());
+    let alice = Member::funded(&mint.local, folder.path());
+    mint.take_images();
+    let roster = mint.roster.clone();
+    for _ in 0..3 {
+        mint.change(Some(1), true);
+    }
+    alice.succeeds("balance");
+    let file = mint.receipt_file().with_added_extension("amendments");
+    until(|| decode::<Followed>(&fs::read(&file).unwrap()).unwrap().handovers.roster_number() == 3);
+
+    mint.local.kill(GATEWAY).unwrap();
+    mint.stop(&[4, 5, 6]);
+    mint.roster = roster;
+    mint.start_images(&FOUNDERS);
+    mint.wait_until_ready(&FOUNDERS);
+    mint.restart(0, "--accept-loss");
+    mint.stop(&[0]);
+    mint.local.start(GATEWAY).unwrap();
+    until(|| mint.gateway_lacks(1));
+    assert_eq!(alice.succeeds("redeem 10")["balance"]["spendable"], 990);
 }
 
 #[test]
@@ -102,16 +201,8 @@ fn a_client_waits_for_a_slow_guardian_whose_word_it_needs() {
             })
         });
     }
-
-    // The three that are left are an open mint.
-    mint.stop(&[1]);
-    let links = mint.links_after_asking(&pages(&mint.local, 0));
-    harbormint_known_bug::fails(1018, "keeps the lost links", || {
-        assert!(links == 0, "it keeps the lost links");
-    });
 }
 
-/// The early restart leaves the receipt as the only reason to keep them.
 #[test]
 fn a_gateway_keeps_the_links_of_a_receipt_that_halts_nobody() {
     let folder = tempfile::tempdir().unwrap();
