@@ -58,7 +58,7 @@ Neither ledger entry 7 nor section 2 of the trailer was needed. Replacing a guar
 
 ## What is left
 
-- If no ledger reaches the rows, the mint stays closed. With six disks lost under load, the survivor may be a block short.
+- If no ledger reaches the rows, the mint stayed closed, until [a restart could accept that loss](bugs/bug-1247-only-backups-cannot-restart.md). With six disks lost under load, the survivor may be a block short.
 - A separate review flipped one bit in the log of all seven, each at another place. All moved their whole logs aside, and `recover` refused. The cure would be to serve the sound records of quarantined logs.
 - A guardian that was catching up may hold blocks that it cannot prove, since its certificate is for a later one. Operators then need `--without`, and lose those blocks, which lie beyond the rows.
 - A cheat that [names a false era](eras-in-statements.md) escapes some proofs.

@@ -1,6 +1,6 @@
 # Bug 1002: a restart that lost a seating stranded every client that had followed it
 
-**Mended, but for [bug 1018](bug-1018-too-few-stayers.md).** A separate test of changing a running mint found it on `8c260d9b`. After `--accept-loss` had lost a removal, the gateway and the wallets kept the lost links for good, and no answer verified.
+**Mended,** together with [bug 1018](bug-1018-too-few-stayers.md). A separate test of changing a running mint found it on `8c260d9b`. After `--accept-loss` had lost a removal, the gateway and the wallets kept the lost links for good, and no answer verified.
 
 ## The cause
 
@@ -26,7 +26,7 @@ While a replacement is pledged and not finished, no client can drop links. The m
 Let the rosters share at most f of the client's guardians. In one history a restart has lost the seatings, and the earlier roster is the mint again. In the other nothing is lost, and the earlier roster's members, who are all former guardians or tolerated cheats, lie.
 They hold the same keys in both. They can also sign a seal, a new reserve and a restart. The client's other guardians are gone in the first history, and can be cut off in the second. So the client receives the same bytes, and it keeps its links.
 
-A separate review showed that this stands only if the reserve's key is lost too. A reserve that is put back from a backup keeps its key, and countersigns a restart that former guardians cannot make. So the usual case is no limit, but the open bug 1018.
+A separate review showed that this stands only if the reserve's key is lost too. A reserve that is put back from a backup keeps its key, and countersigns a restart that former guardians cannot make. So the usual case is no limit, but bug 1018.
 
 ## The tests
 

@@ -1,6 +1,6 @@
 # Bug 1003: founders' images opened although an added guardian had later receipts
 
-**Mended, but for bugs [1016](bug-1016-gateway-overwrites-its-proof.md) and [1017](bug-1017-earlier-restart.md), and while nobody who knows of the change is heard.** A separate test of changing a running mint found it on `8c260d9b`.
+**Mended, but while no newcomer runs and nobody shows a later receipt.** A separate test of changing a running mint found it on `8c260d9b`.
 Four founders and the reserve started from disk images of before a fifth guardian was added. They opened, and a token paid twice. If the fifth was running, that was a race.
 
 ## The cause
@@ -13,14 +13,14 @@ A roll call counts the roster of the folder's own era. The newcomer is not on it
 By then the reserve names the later era, the founders move to it, and they wait for the newcomer's ledger. It needs no new timer. It costs up to 2 s when a mint reopens after a joint power cut.
 
 **A gateway with a later receipt.** The founders could not check a receipt of a roster that they had never heard of, so it did not halt them. With [bug 1002](bug-1002-lost-seating-strands-clients.md) mended, the gateway would even have dropped its links and served them.
-Now a gateway keeps its links while its receipt needs them and is not written off. It dials again, and shows the receipt with the links that seated its signers.
+Now a gateway keeps its links while its receipt needs them and is not written off. It [shows](bug-1016-gateway-overwrites-its-proof.md) the receipt with the links that seated its signers.
 A guardian follows those from a roster that it knows. As for any receipt, more than f of the signers must have seats in its own roster.
 
 `proof show` does the same for a member's receipt, with the links in the file `amendments` beside it. A separate test of the core found that gap too, also after a removal, which leaves no guardian with a later disk.
 
-The seatings follow a flag in a byte that was 0 or 1. Every stored receipt keeps its bytes, and a gateway sends the new form only in this case.
+The seatings follow a flag in a byte that was 0 or 1. Every stored receipt keeps its bytes.
 
-The gateway notices within 2 s of the founders' opening. Until then a member who calls the guardians directly, or through a gateway with no such receipt, can spend a note again. So can any member after a lost *replacement*, which renumbers nobody.
+Until that gateway has dialled the founders, a member who has not heard of the change can be paid with a spent note, if it calls them directly or through another gateway that has not.
 
 ## What cannot be told
 
@@ -36,7 +36,19 @@ A newcomer whose messages are late by more than any fixed wait is the same case.
 Only giving up the unaided return would close it, or a store outside all five disks that cannot go back. The founders stop as soon as the newcomer or such a gateway is heard.
 
 A separate review showed that this stands only while nobody who knows of the change is heard. Any program that has followed the seating can tell, since the eras show no restart that could have lost it: also a wallet, or a gateway with no later receipt.
-Those now keep their links, but do not stop the founders. Bugs [1012](bug-1012-gateway-drops-needed-links.md), [1013](bug-1013-seating-dropped-without-restart.md), [1015](bug-1015-newcomer-not-heard.md), 1016 and 1017 are all outside the limit.
+Those now keep their links and [take no answer](bug-1450-answers-of-those-who-stayed.md) from the founders, but do not stop them. Bugs [1012](bug-1012-gateway-drops-needed-links.md), [1013](bug-1013-seating-dropped-without-restart.md), [1015](bug-1015-newcomer-not-heard.md), 1016 and [1017](bug-1017-earlier-restart.md) were all outside the limit.
+
+So the limit needs a payee that has not heard of the change either. Its files are the same in both histories too, and it must be paid in the first.
+
+Each of these would make the histories differ, or treat the first otherwise:
+
+| way | why not |
+|---|---|
+| The addition marks the key files, the anchors or the reserve. | An image of the whole disk has none of the marks. It would help only where key files are kept on another disk. |
+| An addition is announced long before. | The images can be older than the announcement. |
+| A seating takes at least a time D, and a mint that has been off for longer waits for its operators. | This is sound, given true clocks. But a seating takes seconds now. With a small D each power cut needs operators, and with a large one no guardian can be added in a hurry. Either way a long outage breaks promise 5. |
+| The founders wait for a gateway's word. | Gateways are not trusted, and are off in the first history too. |
+| No roll call opens closed guardians. | It is [safe, and was refused](../no-folder-vouches-for-itself.md): every joint reboot would need operators. |
 
 ## What lost
 

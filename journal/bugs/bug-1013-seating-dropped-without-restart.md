@@ -1,6 +1,6 @@
 # Bug 1013: a wallet dropped a seating that no restart had lost
 
-**Mended, but for [bug 1017](bug-1017-earlier-restart.md).** A separate test of the fixes for changed rosters found it. For additions and removals, release 0.5 did not have it.
+**Mended,** together with [bug 1017](bug-1017-earlier-restart.md). A separate test of the fixes for changed rosters found it. For additions and removals, release 0.5 did not have it.
 A wallet with a later roster's receipt called the founders' images. It dropped its links, and took a token that had been paid since the images.
 
 ## The cause

@@ -1,12 +1,30 @@
-# Bug 1017: a client takes a restart from before a seating for the one that has lost it
+# Bug 1017: a client took a restart from before a seating for the one that had lost it
 
-**Open.** It is the rest of [bug 1013](bug-1013-seating-dropped-without-restart.md), and was seen while that was mended. For additions and removals, release 0.5 does not have it.
+**Mended.** It was the rest of [bug 1013](bug-1013-seating-dropped-without-restart.md), and was seen while that was mended. For additions and removals, release 0.5 does not have it.
 
-A roster signs a restart. Later, images are taken, a guardian is seated, and all the images are put back. Their eras show a restart by that roster, so a client drops the seating, and can take a token that has been paid since.
-A client with a recent receipt of the lost roster is safe. One without is then no better off than one that has never heard of the change.
+A roster signed a restart. Later, images were taken, a guardian was seated, and all the images were put back. Their eras showed a restart by that roster, so a client with no recent receipt dropped the seating, and could take a token that had been paid since.
 
 ## The cause
 
-A link names no era, so the client cannot tell whether the restart came before it. The client must note the era when it follows a seating, which changes what both wallets store. That was not tried.
+A link names no era, so the client could not tell whether the restart came before it.
 
-The end of `a_client_takes_no_restart_from_before_a_seating_for_its_loss` shows it, and is expected to fail.
+## The fix
+
+Both wallets and the gateway [keep the eras up to their last handover](bug-1450-answers-of-those-who-stayed.md). They drop a seating only for eras that lack its handover, and have a restart which did not lead to it.
+A gateway that shows the true eras beside the images' reports gains nothing. `Handovers::loss` has the rule, and `signerOfLoss` in the web wallet.
+
+## What cannot be told
+
+A wallet may have a seating and never get its handover: it had the link from a mint update, while it or its gateway ran 0.5, or in the moment before the handover, and has not been online since.
+
+- In one history the roster restarts, images are taken, the guardian is seated, and the images are put back.
+- In the other, backups are taken, the guardian is seated, and the roster restarts from the backups.
+
+The links and the restart can have the same bytes in both, and the second must not strand the wallet. So it drops the seating, unless a recent receipt needs it. It is then no worse off than a wallet that has never heard of the change.
+
+A link that named its era would close this. Wallets of 0.5 could not read a new kind of change. An existing kind that does nothing, such as the removal of a gateway that nobody has, could carry the number.
+That was not built: it would not cover the seatings that exist, nor a restart between an order and its seating, and operators with different releases would propose different amendments.
+
+## The tests
+
+`a_client_takes_no_restart_from_before_a_seating_for_its_loss`, `a_client_with_the_handover_knows_which_restart_has_lost_its_seating`, and "a wallet takes no restart from before a seating for its loss" in `web/test/replacements.test.ts`.

@@ -1,17 +1,24 @@
-# Bug 1018: after a restart has lost a replacement, clients need every guardian who stayed
+# Bug 1018: after a restart had lost a replacement, clients needed every guardian who stayed
 
-**Open, and no fix was tried.** A separate test of the fixes for changed rosters found it. Release 0.5 has it too.
+**Mended.** A separate test of the fixes for changed rosters found it. Release 0.5 has it too.
 
-With one of the three who stayed dead, the mint is open, but a gateway or wallet that has followed the lost links cannot pay until that guardian is back or replaced. After three lost replacements of four, they never can.
-A member restores its words into a new wallet, and a gateway's operator deletes its `.amendments` file.
+With one of the three who stayed dead, the mint was open, but a gateway or wallet that had followed the lost links could not pay until that guardian was back or replaced. After three lost replacements of four, they never could.
 
 ## The cause
 
-`witnesses_min` asks for all guardians that the two rosters share, up to 2f+1, and for more than f. [Bug 1002](bug-1002-lost-seating-strands-clients.md) called that a limit, which holds only if the reserve's key is lost too.
+`witnesses_min` asks for all guardians that the two rosters share, up to 2f+1, and for more than f, since former guardians could pose as the mint.
 
-## A way to mend it
+## The fix
 
-Former guardians cannot get a restart countersigned by the reserve that the client's own links name. Such a restart could stand in for the missing guardians.
-To rule out an older restart, the client needs the reserve's fresh word on its era, or the note that [bug 1017](bug-1017-earlier-restart.md) needs.
+Former guardians cannot get a restart countersigned by the reserve that the client's own links name. A client [that has its handovers](bug-1450-answers-of-those-who-stayed.md) can also rule out an older restart.
+For such a restart, the fresh word of t of the restarted roster is enough.
 
-The end of `a_client_waits_for_a_slow_guardian_whose_word_it_needs` shows it, and is expected to fail.
+The old rule stays for a restart with a new reserve, which is [a limit](bug-1002-lost-seating-strands-clients.md), and for a client that lacks a handover.
+
+## What it costs
+
+The keeper, with t former guardians, can now lead a client back to their roster. They could [fork the mint](../pledges.md) already.
+
+## The tests
+
+`a_gateway_and_a_wallet_drop_three_lost_replacements_while_the_one_who_stayed_is_dead`, and "a restart that its reserve has countersigned leads a wallet back" in `web/test/replacements.test.ts`.

@@ -8,8 +8,6 @@ It costs a copy of the federation for each valid seating in a shown receipt. No 
 ## Leads from the same review, all untried
 
 - t former guardians may make up a roster with f+1 present guardians in their true seats, so that f+1 attestations pass for a receipt. That would halt a mint whose restart has voided a partly signed request with no write-off.
-- `find_era`, `spares_receipt` and `accounts_for_seatings` take eras that verify from the founding file. t founders can make those up, with a new reserve.
-- A gateway dials again only once for the same seatings, so it may not show a second loss of one replacement.
-- A gateway goes on showing a receipt with seatings to guardians of 0.5, who cannot read it, until it has a later receipt.
+- `find_era` and `may_drop` take eras that verify from the founding file. t founders can make those up, with a new reserve.
 - A wallet that sleeps through any lost link, and then through replacements that leave at most f of its roster, may be stranded too.
 - `recover restart 0` says "Era 1 has begun, by a restart" also if a handover has begun it. That was seen in a run.

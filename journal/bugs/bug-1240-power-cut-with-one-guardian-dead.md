@@ -6,6 +6,12 @@
 
 **The cause.** `is_roll_complete` wants f+1 open peers, or all n. The silent guardian might be the only one with a receipt that the others, as images, have lost. See [no folder vouches for itself](../no-folder-vouches-for-itself.md).
 
-**What to try.** Leave out a guardian whom the reserve's rows show to have been away before the cut. Rows may be out of date, so that needs a model first. It has not been tried.
+**Why the rows cannot help.** The idea was to leave out a guardian whom the reserve's rows show to have been away before the cut. But take two histories that are the same up to a moment T, long after guardian G has stopped.
+
+- In the first, the others and the reserve lose their power at T, and start again later. G stays dead.
+- In the second, images are taken at T. G comes back, and payments are made. Later G is off again, and the others and the reserve start from the images.
+
+All machines that run hold the same bits in both, with any note that G was away, and G is silent in both. The second must wait, since G has a later receipt, and the fault model promises that one such disk is enough. So the first waits too.
+To open it would give up that promise for every image that was taken while a guardian was down. `one_true_disk_keeps_images_closed_and_the_true_folders_are_not_spoiled` asserts the default. No separate review has checked this argument yet.
 
 **The test.** cheats: `a_power_cut_heals_although_one_guardian_has_long_been_dead` is expected to fail.

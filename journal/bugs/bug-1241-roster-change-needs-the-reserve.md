@@ -15,4 +15,5 @@
 ## What is left
 
 If the reserve dies after the last vote, or after a newcomer's last word, and before the handover, payments wait for it and nothing can call the change off. That needs another way to end an era, which has not been tried.
+No such way can help while a guardian that stays is silent too. A guardian that has pledged then sees the same as if the silent one, the leaver and a cheat had ended the era with a reserve that it cannot reach, and to answer would be [the fork that pledges prevent](../pledges.md). The test below is that case. No separate review has checked this argument yet.
 cheats' `members_pay_each_other_although_the_reserve_dies_just_as_a_newcomer_is_ready` is expected to fail.

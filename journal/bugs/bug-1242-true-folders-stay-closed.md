@@ -6,6 +6,9 @@
 
 **The cause.** The images leave rows for their block. A row does not say whether anybody got a receipt from it, so the true folders must assume that somebody did.
 
-**What to try.** A guardian that halts for lost history could withdraw its row. That needs a model first, and has not been tried.
+**What cannot be told.** Let the images be replaced before any has halted. In one history the request's sender is gone before the answer, and in the other it gets its receipt.
+A row is stored before the answer, and an answer leaves no trace at the reserve. So the true folders and the reserve hold the same bits in both, and to open would contradict a receipt in the second. No separate review has checked this argument yet. The test below is this case.
+
+**What to try** for images that have halted. A guardian that has sent no answer from a block, and now never will, could withdraw its row. That needs a model with a rival block and with halts, and has not been tried.
 
 **The test.** cheats: `true_folders_reopen_the_mint_after_images_have_ordered_a_block_for_nobody` is expected to fail.

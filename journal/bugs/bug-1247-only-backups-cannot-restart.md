@@ -1,13 +1,15 @@
-# Bug 1247: if only backups of the guardians are left, the guide's restart cannot begin
+# Bug 1247: if only backups of the guardians were left, the guide's restart could not begin
 
-**Open.** A separate test of the operator's tools found it. All money stays locked in, and no answer is wrong.
+**Mended, but for [bug 1451](bug-1451-backups-of-an-earlier-era.md).** A separate test of the operator's tools found it. All money stayed locked in, and no answer was wrong.
 
-**How it shows.** All guardians go back to backups, and the reserve is sound. `recover seal` fails with "no ledger reaches the reserve's rows", although the guide prescribes a restart with `--accept-loss`.
+**How it showed.** All guardians went back to backups, and the reserve was sound. `recover seal` failed with "no ledger reaches the reserve's rows", although the guide prescribes a restart with `--accept-loss`.
 
-**The cause.** `Survey::longest` never gives up a block that has a row, and a running reserve has rows of nearly every block. It is the refusal of [bug 403](bug-403-lost-in-every-log.md), with no damaged file.
+**The cause.** Neither `recover` nor the reserve ever gave up a block that had a row, and a running reserve has rows of nearly every block.
 
-**The way round.** The restart works once the reserve has been restored from a backup that is as old as the guardians'.
+**The fix.** A restart that accepts a loss may lie below the rows. Any other is refused as before, by both. Guardians needed no change, since the rows of an ended era are void.
 
-**What to try.** t operators could sign for a loss below the rows. The reserve's countersignature and each guardian's check of the restart must then allow it too. It has not been tried.
+A seal is allowed whenever some restart can follow, so `recover seal` now says that every ledger is short of the rows, and goes on. It loses nothing: operators who then find the true folders restart from those.
 
-**The test.** federation: `operators_can_seal_an_era_of_which_only_backups_are_left_beside_a_sound_reserve` is expected to fail.
+**The cost.** `--accept-loss` can now give up receipts that the reserve has recorded. The reserve must run this release for that.
+
+**The tests.** federation: `a_restart_that_accepts_a_loss_reopens_backups_beside_a_sound_reserve`, and `a_restart_below_the_rows_is_refused_and_the_true_folders_still_reopen_the_mint`.

@@ -12,6 +12,6 @@
 
 ## What is left
 
-If every log has lost the same record, or no surviving ledger reaches the reserve's rows, the mint stays closed until a backup brings it. Nothing up to the rows is ever given up, so `recover` cannot sign such a loss away.
-A loss that t operators sign for is possible, and was not tried. `a_block_that_every_log_has_lost_is_named_and_one_backup_reopens_the_mint` shows the way out.
+If every log has lost the same record, the mint stays closed until a backup brings it, or operators [accept the loss](bug-1247-only-backups-cannot-restart.md) of all that follows. They cannot if it is the mint's first block, since no empty ledger is restarted.
+`a_block_that_every_log_has_lost_is_named_and_one_backup_reopens_the_mint` shows the way out.
 federation's `operators_can_seal_an_era_whose_block_every_log_has_lost` takes the first step without a backup, and is expected to fail.
