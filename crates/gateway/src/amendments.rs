@@ -2,7 +2,7 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
 
 use harbormint_client::{
@@ -66,18 +66,26 @@ impl CatchUp {
 pub async fn keep_up(federation: Arc<Federation>) {
     let (mut turns, heard) = (interval(AMENDMENTS_INTERVAL), Arc::new(AtomicBool::new(true)));
     turns.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let failures_in_a_row = Arc::new(AtomicUsize::new(0));
     for turn in 0.. {
         turns.tick().await;
-        let roster = federation.roster();
+        let mut roster = federation.roster();
+        // A signed restart may have brought back guardians that had left.
+        if failures_in_a_row.load(Relaxed) >= roster.len() {
+            let earlier = federation.under_each_roster().flat_map(|it| it.roster());
+            roster.extend(earlier.filter(|it| federation.find(&it.identity).is_none()));
+        }
         let (url, proxy) = (roster[turn % roster.len()].url.clone(), Proxy::default());
-        let (federation, heard) = (federation.clone(), heard.clone());
+        let (federation, heard, failures) =
+            (federation.clone(), heard.clone(), failures_in_a_row.clone());
         // A guardian that hangs must not hold up the news of a rotation from the next.
         tokio::spawn(async move {
             let answer =
                 timeout(AMENDMENTS_INTERVAL * 5, follow_guardian(&federation, &url, &proxy)).await;
+            let has_answered = matches!(answer, Ok(Ok(())));
+            failures.update(Relaxed, Relaxed, |count| if has_answered { 0 } else { count + 1 });
             // All guardians may have moved, or be in reach only at the addresses that it was given.
-            let hears = matches!(answer, Ok(Ok(())))
-                || follow_mint(&federation, None, AMENDMENTS_INTERVAL).await;
+            let hears = has_answered || follow_mint(&federation, None, AMENDMENTS_INTERVAL).await;
             if heard.swap(hears, Relaxed) && !hears {
                 tracing::warn!(
                     "cannot ask for amendments, at the guardians' pages or at the reserve"
