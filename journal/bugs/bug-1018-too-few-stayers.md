@@ -13,6 +13,9 @@ With one of the three who stayed dead, the mint was open, but a gateway or walle
 Former guardians cannot get a restart countersigned by the reserve that the client's own links name. A client [that has its handovers](bug-1450-answers-of-those-who-stayed.md) can also rule out an older restart.
 For such a restart, the fresh word of t of the restarted roster is enough.
 
+The first run of the test showed a second cause. A gateway asked only its own roster, of whom nobody was left. Once each of those has failed in turn, it now asks the former guardians too.
+A wallet with `--direct` does not, and needs a gateway or one guardian of its roster that answers.
+
 The old rule stays for a restart with a new reserve, which is [a limit](bug-1002-lost-seating-strands-clients.md), and for a client that lacks a handover.
 
 ## What it costs
