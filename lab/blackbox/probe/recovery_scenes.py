@@ -177,8 +177,8 @@ async def signed_restarts(s):
 
 @scene(epochs=TINY, limit=600)
 async def restart_without_history(s):
-    """All go back to backups, and operators try to restart from those. Then one true folder is
-    found."""
+    """All go back to backups, and operators try to restart from those without accepting a loss.
+    Then one true folder is found."""
     await back_up(s)
     await s.traffic(5, 10, within=60)
     await s.ledger_is_whole(3, what := "one true folder")
@@ -187,10 +187,10 @@ async def restart_without_history(s):
     gateways_forget(s)
     restore(s)
     await sleep(5)
-    for words in (["seal", 0], ["restart", 0], ["restart", 0, "--accept-loss"]):
+    for words in (["seal", 0], ["restart", 0], ["restart", 0, "--accept-risk"]):
         for code, said in await asyncio.gather(*(recover(s, g, *words) for g in EVERYONE)):
             if "restart" in words:
-                s.ok(33, "nobody restarts below the reserve's rows", code, words, said[-200:])
+                s.ok(33, "only an accepted loss goes below the rows", code, words, said[-200:])
     await s.denies_nothing(1, "a refused restart", 5)
     (g,) = s.some(1)
     s.rig.kill(g)
