@@ -8,13 +8,14 @@
 
 use std::{
     collections::VecDeque,
+    ops::RangeInclusive,
     time::{Duration, SystemTime},
 };
 
 use harbormint_crypto::Committee;
 
 use super::{
-    fetch::{Ask, Item, Need},
+    fetch::{Ask, Item, Need, Source},
     lane::slow_link_time,
     peers::nth_greatest,
 };
@@ -119,6 +120,18 @@ impl Congestion {
         self.has_room(route, now)
             || (elapsed(last, now) >= interval.max(route.excuse())
                 && overdue + self.timeout >= interval)
+    }
+
+    /// Notes that `peer` has come by the blocks at `heights`. It had been silent about those because it lacked them.
+    ///
+    /// Peers with shorter intervals could otherwise take every probe, although only this one can answer.
+    pub fn has_gained(&mut self, peer: u8, heights: RangeInclusive<u64>) {
+        let route = &mut self.routes[usize::from(peer)];
+        let is_gained = |(need, _): &(Need, _)| matches!(need.source, Source::Height(it) if heights.contains(&it));
+        if route.probes > 0 && route.asked.iter().any(is_gained) {
+            route.asked.retain(|it| !is_gained(it));
+            route.probes = 0;
+        }
     }
 
     /// What is left to ask for of `need`, given the requests of the last timeout that are unanswered.

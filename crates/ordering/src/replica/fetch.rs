@@ -155,6 +155,11 @@ impl Fetcher {
         self.congestion.answered(peer, item, bytes, self.requests.contains_key(&item), now);
     }
 
+    /// Notes that `peer` reports the committed height `now`, after one of `before`.
+    pub fn reported(&mut self, peer: u8, before: u64, now: u64) {
+        self.congestion.has_gained(peer, before.saturating_add(1)..=now);
+    }
+
     pub fn need(&self, item: &Item) -> Option<Need> {
         self.requests.get(item).map(|request| request.need)
     }
@@ -336,6 +341,30 @@ mod tests {
     #[test]
     fn a_peer_that_is_behind_is_not_asked_while_honest_holders_are_only_busy() {
         assert_eq!(asked([100, 99, 100, 5, 200, 5], None), [1, 3, 5].into());
+    }
+
+    /// Its probes are the rarest, so the others would take each retry first.
+    #[test]
+    fn a_peer_that_was_asked_in_vain_is_asked_again_once_it_has_the_block() {
+        let (mut fetcher, timeout) = (Fetcher::new(4), Duration::from_millis(300));
+        fetcher.congestion.timeout = timeout;
+        let need = Need {
+            item: Item::Block(Digest::default()),
+            above: 0,
+            stretch_above: None,
+            source: Source::Height(100),
+            vouched: true,
+            grace: Duration::ZERO,
+        };
+        let mut now = SystemTime::UNIX_EPOCH;
+        for _ in 0..8 {
+            fetcher.congestion.ask(0, need, now);
+            now += 2 * timeout;
+        }
+        fetcher.reported(0, 5, 99);
+        assert!(!fetcher.congestion.admits(0, Duration::ZERO, now));
+        fetcher.reported(0, 99, 150);
+        assert!(fetcher.congestion.admits(0, Duration::ZERO, now));
     }
 
     #[test]
