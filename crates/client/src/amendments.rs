@@ -2,17 +2,18 @@
 
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
-use borsh::BorshDeserialize;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use harbormint_protocol::{
-    Chain, Eras, Federation, Guardian, HeadReport, Invite, Link, Nonce, SeatingLoss, decode,
-    limits::AMENDMENT_BYTES_MAX,
+    Chain, Eras, Federation, Guardian, HeadReport, Invite, Link, Nonce, SeatingLoss,
 };
-use harbormint_transport::{http::proxy::Proxy, read_body};
-use reqwest::{Client, StatusCode};
+use harbormint_transport::http::proxy::Proxy;
+use reqwest::StatusCode;
 use tokio::time::{sleep, timeout};
 
-use crate::{Config, gateway::Failure};
+use crate::{
+    Config,
+    pages::{Failure, Pages, Server, get},
+};
 
 /// With a guardian's ballots, the id of the amendment that its ledger has carried, and that is no link yet.
 pub const CARRIED_HEADER: &str = "harbormint-carried";
@@ -28,7 +29,7 @@ const WITNESS_TIMEOUT: Duration = Duration::from_secs(6);
 ///
 /// It fails if the server does not answer, or shows a false link. The links before that stay.
 pub async fn follow(federation: &Federation, url: &str, proxy: &Proxy) -> Result<(), Failure> {
-    follow_with(&proxy.client_for(url).build()?, federation, url).await
+    follow_with(&Server(proxy.client_for(url).build()?, url), federation).await
 }
 
 /// [`follow`] at a gateway. It also drops the links that a signed restart has lost, on the word of t guardians.
@@ -37,12 +38,19 @@ pub async fn follow_gateway(
     url: &str,
     proxy: &Proxy,
 ) -> Result<(), Failure> {
-    let http = &proxy.client_for(url).build()?;
+    follow_at_gateway(federation, &Server(proxy.client_for(url).build()?, url)).await
+}
+
+/// The same, over a connection that other calls share.
+pub(crate) async fn follow_at_gateway(
+    federation: &Federation,
+    http: &impl Pages,
+) -> Result<(), Failure> {
     let reports = |_, nonce, over| async move {
         let query = if over == 0 { String::new() } else { format!("?over={over}") };
-        get(http, url, format!("head/{nonce}{query}")).await.ok().flatten()
+        get(http, format!("head/{nonce}{query}")).await.ok().flatten()
     };
-    follow_and_drop(http, federation, url, reports).await
+    follow_and_drop(http, federation, reports).await
 }
 
 /// The same at one guardian. It asks the others only if that one lacks a link.
@@ -53,7 +61,7 @@ pub async fn follow_guardian(
 ) -> Result<(), Failure> {
     let reports =
         |theirs, nonce, over| async move { Some(head_reports(&theirs, nonce, over, proxy).await) };
-    follow_and_drop(&proxy.client_for(url).build()?, federation, url, reports).await
+    follow_and_drop(&Server(proxy.client_for(url).build()?, url), federation, reports).await
 }
 
 /// What the guardians say of their last amendment.
@@ -69,7 +77,7 @@ pub async fn head_reports(
     let patience = if over == 0 { HEAD_TIMEOUT } else { WITNESS_TIMEOUT };
     let ask_at = |id, site: Guardian| async move {
         let http = proxy.client_for(&site.url).timeout(patience).build().map_err(drop)?;
-        let report = get::<HeadReport>(&http, &site.url, format!("head/{nonce}")).await;
+        let report = get::<HeadReport>(&Server(http, &site.url), format!("head/{nonce}")).await;
         report.ok().flatten().filter(|it| it.guardian() == id).ok_or(())
     };
     let ask = |id| federation.reach(id, move |site| ask_at(id, site));
@@ -91,7 +99,7 @@ pub async fn head_reports(
 pub async fn eras(federation: &Federation, proxy: &Proxy, patience: Duration) -> Eras {
     let ask_at = |site: Guardian| async move {
         let http = proxy.client_for(&site.url).timeout(patience).build().ok()?;
-        eras_at(&http, federation, &site.url).await
+        eras_at(&Server(http, &site.url), federation).await
     };
     let shown = join_all(federation.all_sites().into_iter().map(ask_at)).await;
     let longer = |known, it: Eras| if it.extends(&known, federation) { it } else { known };
@@ -102,7 +110,7 @@ pub async fn eras(federation: &Federation, proxy: &Proxy, patience: Duration) ->
 pub async fn quorum_eras(federation: &Federation, proxy: &Proxy) -> Eras {
     let ask_at = |site: Guardian| async move {
         let http = proxy.client_for(&site.url).timeout(WITNESS_TIMEOUT).build().map_err(drop)?;
-        get::<Eras>(&http, &site.url, "eras".into()).await.ok().flatten().ok_or(())
+        get::<Eras>(&Server(http, &site.url), "eras".into()).await.ok().flatten().ok_or(())
     };
     let ask = |id| federation.reach(id, ask_at);
     let mut calls = FuturesUnordered::from_iter(federation.guardian_ids().map(ask));
@@ -116,14 +124,14 @@ pub async fn quorum_eras(federation: &Federation, proxy: &Proxy) -> Eras {
     longest
 }
 
-async fn eras_at(http: &Client, federation: &Federation, url: &str) -> Option<Eras> {
-    get::<Eras>(http, url, "eras".into()).await.ok()?.filter(|it| it.verify(federation))
+async fn eras_at(http: &impl Pages, federation: &Federation) -> Option<Eras> {
+    get::<Eras>(http, "eras".into()).await.ok()?.filter(|it| it.verify(federation))
 }
 
-async fn follow_with(http: &Client, federation: &Federation, url: &str) -> Result<(), Failure> {
+async fn follow_with(http: &impl Pages, federation: &Federation) -> Result<(), Failure> {
     loop {
         let number = federation.amendments().0.len() + 1;
-        let Some(link) = get(http, url, format!("amendments/{number}")).await? else {
+        let Some(link) = get(http, format!("amendments/{number}")).await? else {
             return Ok(());
         };
         federation.follow(&[link]);
@@ -139,24 +147,23 @@ async fn follow_with(http: &Client, federation: &Federation, url: &str) -> Resul
 /// `reports` is given the mint as that server has it, whose roster may be another than ours, and
 /// how many reports have been too few.
 async fn follow_and_drop<F: Future<Output = Option<Vec<HeadReport>>>>(
-    http: &Client,
+    http: &impl Pages,
     federation: &Federation,
-    url: &str,
     reports: impl Fn(Federation, Nonce, usize) -> F,
 ) -> Result<(), Failure> {
     let (mint, ours) = (federation.id(), federation.amendments());
-    let followed = follow_with(http, federation, url).await;
+    let followed = follow_with(http, federation).await;
     let is_unchanged = || federation.amendments().head(mint) == ours.head(mint);
     let shared = match is_unchanged() {
-        true => count_shared(http, &ours, url).await,
+        true => count_shared(http, &ours).await,
         false => Some(ours.0.len()),
     };
     let Some(shared) = shared else { return followed };
     let proven = async {
         let theirs = federation.with_amendments(&Chain(ours.0[..shared].to_vec()));
-        follow_with(http, &theirs, url).await.ok()?;
+        follow_with(http, &theirs).await.ok()?;
         let eras = match ours.0[shared..].iter().any(|it| it.amendment.seating().is_some()) {
-            true => eras_at(http, federation, url).await.unwrap_or_default(),
+            true => eras_at(http, federation).await.unwrap_or_default(),
             false => Eras::default(),
         };
 
@@ -165,7 +172,7 @@ async fn follow_and_drop<F: Future<Output = Option<Vec<HeadReport>>>>(
         let chain = loop {
             let reports = reports(theirs.share(), nonce, over).await?;
             // The guardians may have gone on by a link meanwhile.
-            follow_with(http, &theirs, url).await.ok()?;
+            follow_with(http, &theirs).await.ok()?;
             let agreed = |client: &Federation| {
                 HeadReport::agreed(&reports, &theirs.amendments(), client, nonce)
             };
@@ -183,21 +190,21 @@ async fn follow_and_drop<F: Future<Output = Option<Vec<HeadReport>>>>(
         (may_drop(federation, &chain, &eras) && is_unchanged()).then_some(chain)
     };
     if shared == ours.0.len() {
-        follow_handovers(http, federation, url).await;
+        follow_handovers(http, federation).await;
     } else if let Some(chain) = proven.await {
         federation.rely_on(&chain);
-        follow_handovers(http, federation, url).await;
+        follow_handovers(http, federation).await;
         return Ok(());
     }
     followed
 }
 
 /// Asks a server that has all our links for their handovers, if we lack any. It may not have them yet.
-async fn follow_handovers(http: &Client, federation: &Federation, url: &str) {
+async fn follow_handovers(http: &impl Pages, federation: &Federation) {
     let roster = federation.amendments().roster_number();
     if federation.handovers().roster_number() < roster
         && federation.entered_eras().is_none()
-        && let Ok(Some(eras)) = get(http, url, format!("eras?roster={roster}")).await
+        && let Ok(Some(eras)) = get(http, format!("eras?roster={roster}")).await
     {
         federation.follow_handovers(&eras);
     }
@@ -205,9 +212,9 @@ async fn follow_handovers(http: &Client, federation: &Federation, url: &str) {
 
 /// How many of our links the server at `url` has too. If it lacks the last, an earlier amendment that
 /// has been made again, with other endorsements, counts as lost too.
-async fn count_shared(http: &Client, ours: &Chain, url: &str) -> Option<usize> {
+async fn count_shared(http: &impl Pages, ours: &Chain) -> Option<usize> {
     for (index, link) in ours.0.iter().enumerate().rev() {
-        let shown = get::<Link>(http, url, format!("amendments/{}", index + 1)).await.ok()?;
+        let shown = get::<Link>(http, format!("amendments/{}", index + 1)).await.ok()?;
         let is_last = index + 1 == ours.0.len();
         if shown.is_some_and(|it| it == *link || is_last && it.amendment == link.amendment) {
             return Some(index + 1);
@@ -235,20 +242,6 @@ fn may_drop(federation: &Federation, chain: &Chain, eras: &Eras) -> bool {
         );
     }
     is_accounted_for
-}
-
-/// `None` if the server has no such page.
-async fn get<T: BorshDeserialize>(
-    http: &Client,
-    url: &str,
-    page: String,
-) -> Result<Option<T>, Failure> {
-    let response = http.get(format!("{}/{page}", url.trim_end_matches('/'))).send().await?;
-    if response.status() == StatusCode::NOT_FOUND {
-        return Ok(None);
-    }
-    let bytes = read_body(&mut response.error_for_status()?, AMENDMENT_BYTES_MAX).await?;
-    Ok(Some(decode(&bytes.ok_or("its amendment is too large")?)?))
 }
 
 /// [`follow`] at all guardians at once, until t have answered. It waits for each for at most `patience`.

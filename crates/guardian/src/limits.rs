@@ -133,6 +133,11 @@ pub const UNAPPLIED_BYTES_FREE: usize = 2 << 20;
 pub const RETRY_AFTER_MS: u32 = 100;
 /// A session's last earnings buy no place in a shared batch. They pay for three times as many requests in its own.
 pub const UNPOOLED_EARNINGS: Duration = OWN_BATCH_RESERVATION_TARGET;
+/// The fund for loans holds so many seconds' free time, which is half a second of all cores. What is
+/// forfeited comes back at one part in as many of the free time, so that is all that it adds to a flood.
+pub const LOAN_FUND_PARTS: u32 = 8;
+/// Each sound request lets its session borrow for so many more.
+pub const LOANS_PER_SOUND_REQUEST: usize = 2;
 /// A session's own batch takes requests until their reservations come to this. All may be forged.
 pub const OWN_BATCH_RESERVATION_TARGET: Duration = Duration::from_millis(16);
 
@@ -162,6 +167,8 @@ pub const LANE_BATCH_BYTES_TARGET: usize = 192 << 10;
 pub const STRETCH_BYTES_TARGET: usize = 1 << 20;
 /// Such stretches that are looked up ahead of the ledger, and again those that wait to be announced.
 pub const STRETCHES_AHEAD_MAX: usize = 6;
+/// Blocks that wait are begun until they are as long as those stretches, or are so many.
+pub const BLOCKS_AHEAD_MAX: usize = 16;
 /// Outputs that may wait to be signed ahead of the decision, for each core. The lanes share them equally.
 pub const DRAFT_OUTPUTS_PER_CORE: usize = 4096;
 /// A job counts as at least this many, for what it costs besides.

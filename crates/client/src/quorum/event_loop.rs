@@ -124,7 +124,7 @@ pub fn start<E: Runtime>(runtime: E, config: Config) -> Started {
                 address: addresses.get(&guardian).cloned(),
                 identity: identity.clone(),
                 // A new session must take a question about every call, and every proof.
-                queries_max: 2 * calls_max + WRITE_QUERIES_MAX,
+                queries_max: 3 * calls_max + WRITE_QUERIES_MAX,
                 tap: tap.clone(),
                 unverified: unverified.clone(),
                 awaited_until,
@@ -216,7 +216,7 @@ impl<E: Runtime> EventLoop<E> {
                 // No sweep is coming, and the gauges would keep their last values.
                 self.sweep();
                 tell_all(std::mem::take(&mut self.finishers), Ok(()));
-            } else if !was_full && self.requests.len() > SWEEP_ALL_MAX {
+            } else if !was_full && self.requests.len() + self.polls.len() > SWEEP_ALL_MAX {
                 self.runtime.sleep(TURN_GAP).await;
             }
         }
@@ -250,11 +250,11 @@ impl<E: Runtime> EventLoop<E> {
 
             Call::Submit { id, summary, request, route, caller } => {
                 let submission = Submission::new(request, route, caller, self.hold, self.now);
-                self.requests.open(id, summary, self.evidence.banned(self.now), self.now);
+                self.requests.open(id, summary, self.now);
                 self.update(id, |pending, _| pending.add_submission(submission));
             }
             Call::Collect { id, summary, caller } => {
-                self.requests.open(id, summary, self.evidence.banned(self.now), self.now);
+                self.requests.open(id, summary, self.now);
                 self.update(id, |pending, _| pending.add_collector(caller));
             }
             Call::Poll { query, caller } => {
@@ -275,6 +275,10 @@ impl<E: Runtime> EventLoop<E> {
                 self.requests.shared.pace.connected(guardian, self.now);
                 self.sessions.send(guardian, Query::ExplainPauses);
                 self.sessions.send(guardian, Query::DivideShares);
+                // Only a gateway reads one page for many.
+                if !self.hold.is_zero() {
+                    self.sessions.send(guardian, Query::Abridge);
+                }
                 // The guardian may have lost its disk since it was last told.
                 if let Some(receipt) = self.requests.shared.furthest_receipt() {
                     for form in receipts::forms(receipt, &self.federation) {
@@ -338,12 +342,9 @@ impl<E: Runtime> EventLoop<E> {
                 self.prove(proof);
             } else if let Some(key) = poll::key_of(said.statement()) {
                 self.sessions.measured(said.guardian(), said.statement(), at);
-                if self.polls.contains(&key) {
-                    let refuted = self.requests.shared.receipts.refute(&said.attested);
-                    self.prove(refuted.map(|proof| (proof, at)));
-                }
-                let outvoted = self.polls.hear(key, said, &mut self.sessions);
-                self.prove(outvoted);
+                let receipts = &mut self.requests.shared.receipts;
+                let proofs = self.polls.hear(key, said, receipts, &mut self.sessions);
+                self.prove(proofs);
             }
         }
     }
@@ -486,8 +487,9 @@ impl<E: Runtime> EventLoop<E> {
             });
         }
         while let Some(batch) = self.requests.shared.backlogs.cross_checks.take(now) {
+            let ignored = self.evidence.ignored(now);
             self.work(move |federation, _| {
-                Event::CrossChecked(shares::cross_check(federation, &batch, banned))
+                Event::CrossChecked(shares::cross_check(federation, &batch, ignored))
             });
         }
         while let Some(batch) = self.requests.shared.backlogs.doubts.take(now) {

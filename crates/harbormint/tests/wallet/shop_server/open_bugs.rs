@@ -16,18 +16,6 @@ fn a_replaced_webhook_secret_stays_replaced_after_a_restore() {
 }
 
 #[test]
-fn a_cancelled_order_stays_cancelled_after_a_restore() {
-    let mut it = Business::open(0);
-    it.sell("A", 100);
-    order(&it.shop.api, "B", 100);
-    it.back_up();
-    assert_eq!(it.post("orders/B/cancel", "cancel", &json!({}))["status"], "cancelled");
-    it.put_back(false);
-    let status = it.get("orders/B")["status"].take();
-    fails(1101, "open", || assert_eq!(status, "cancelled"));
-}
-
-#[test]
 fn an_order_whose_refund_was_taken_back_can_be_refunded_again() {
     let mut it = Business::open(0);
     it.sell("A", 100);

@@ -1,0 +1,51 @@
+"""Open bugs of the shop. Each test is expected to fail."""
+
+import json
+import shutil
+import signal
+from functools import partial
+from urllib.error import HTTPError
+
+from known_bug import fails
+from test_town import InTown
+from upgrade.mint import HTTP, PATIENCE_S, SHOP, until
+from upgrade.wallets import Wallet
+
+
+class OpenBugs(InTown):
+    def test_a_refunds_key_does_not_pass_for_another_order_of_8c260d9b(self) -> None:
+        town, shop = self.town, self.folder / "shop"
+        self.mint.run("shop", "--data=shop", "backup", "today.backup")
+        wallet = Wallet([str(self.mint.program), "wallet", f"--folder={shop}/wallet", "--json"])
+        words = wallet("words")["words"]
+        town.open_shop()
+        town.transfer("orders/early/refunds", 100, "seven")
+        self.mint.kill("shop")
+        shutil.rmtree(shop)
+        shop.mkdir()
+        shutil.copy(self.folder / "today.backup", shop / "shop.sqlite")
+        wallet("restore", town.invite, given=words)
+        town.open_shop()
+        with fails(1107, "HTTPError not raised", self.id()), self.assertRaises(HTTPError):
+            town.transfer("orders/late/refunds", 100, "seven")
+
+    def test_a_token_does_not_wait_behind_a_payout_whose_reserve_is_silent(self) -> None:
+        town, log = self.town, self.folder / "logs/shop.log"
+        town.open_shop()
+        request = town.shop("orders", {"id": "new", "amount": 100})["request"]
+        body = json.dumps({"request": request, "token": town.ada("send", "1.00")["token"]})
+
+        def is_paid() -> bool:
+            url = f"http://{self.mint.address(SHOP)}/pay"
+            with HTTP.open(url, body.encode(), PATIENCE_S) as answer:
+                return bool(json.load(answer)["status"] == "paid")
+
+        self.mint.processes["reserve"].send_signal(signal.SIGSTOP)
+        # This returns two thirds into the payout's first wait.
+        town.shop("payouts", {"amount": 10}, "waits")
+        status = partial(self.mint.page, 0, "/status")
+        until("the mint owes it", lambda: json.loads(status() or "{}").get("unpaid_amount"))
+        until("the order is paid", is_paid)
+        with fails(1103, "it has waited the reserve out", self.id()):
+            has_waited = "a refund or payout is waiting" in log.read_text()
+            self.assertFalse(has_waited, "it has waited the reserve out")
