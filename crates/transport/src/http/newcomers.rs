@@ -2,7 +2,12 @@
 //!
 //! One that is turned away gets no task and no handshake, so it costs little but two system calls.
 
-use std::{convert::Infallible, io::Write, net::SocketAddr, sync::Arc};
+use std::{
+    convert::Infallible,
+    io::{Read, Write},
+    net::SocketAddr,
+    sync::Arc,
+};
 
 use axum::{body::to_bytes, response::Response};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -83,9 +88,10 @@ pub(super) async fn last_words(response: Response) -> Vec<u8> {
 /// A call in plain HTTP/1.1 is answered. Others are only closed, since words would take a handshake.
 fn turn_away(stream: TcpStream, last_words: Option<&[u8]>) {
     let Some(last_words) = last_words else { return };
-    let mut call = [0; HEAD_BYTES_MAX];
+    let (Ok(mut stream), mut call) = (stream.into_std(), [0; HEAD_BYTES_MAX]) else { return };
     // Closing a socket with unread bytes resets it, and the answer may then be lost.
-    if stream.try_read(&mut call).is_ok() && call[0].is_ascii_uppercase() && &call[..3] != b"PRI" {
-        _ = stream.try_write(last_words);
+    let length = stream.read(&mut call).unwrap_or(0);
+    if length == 0 || call[0].is_ascii_uppercase() && !call.starts_with(b"PRI") {
+        _ = stream.write(last_words);
     }
 }
