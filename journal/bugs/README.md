@@ -405,7 +405,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1000](bug-1000-no-restart-after-a-change-of-guardians.md): after a change of guardians, a sealed mint could never be restarted.
 - [1001](bug-1001-gateway-drops-its-receipt.md): a restarted gateway threw its receipt away after a change of guardians.
 - [1002](bug-1002-lost-seating-strands-clients.md): a restart that lost a seating stranded every client that had followed it.
-- [1003](bug-1003-images-beside-a-newcomer.md): founders' images opened although an added guardian had later receipts.
+- [1003](bug-1003-images-beside-a-newcomer.md): founders' images opened although an added guardian had later receipts. **Partly mended.**
 - [1004](bug-1004-framed-after-a-new-reserve.md): once the reserve was replaced, honest guardians were convicted of an invalid batch.
 - [1005](bug-1005-proofs-vanish.md): true proofs vanished after a restart or a change of guardians.
 - [1006](bug-1006-audit-across-a-replacement.md): an audit that ran during a replacement called a sound mint "NOT backed".
@@ -418,9 +418,9 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1013](bug-1013-seating-dropped-without-restart.md): a wallet dropped a seating that no restart had lost. **Partly mended.**
 - [1014](bug-1014-distant-guardian-strands-clients.md): one distant guardian stranded clients after a restart had lost a replacement.
 - [1015](bug-1015-newcomer-not-heard.md): images opened beside a running newcomer, if the reserve's machine had been silent.
-- [1016](bug-1016-gateway-overwrites-its-proof.md): members who wait at a gateway erase its proof of a lost replacement. **Open.**
-- [1017](bug-1017-earlier-restart.md): a client takes a restart from before a seating for the one that has lost it. **Open.**
-- [1018](bug-1018-too-few-stayers.md): after a restart has lost a replacement, clients need every guardian who stayed. **Open.**
+- [1016](bug-1016-gateway-overwrites-its-proof.md): members who wait at a gateway erase its proof of a lost replacement.
+- [1017](bug-1017-earlier-restart.md): a client takes a restart from before a seating for the one that has lost it. **Partly mended.**
+- [1018](bug-1018-too-few-stayers.md): after a restart has lost a replacement, clients need every guardian who stayed.
 - [1019](bug-1019-made-up-seatings.md): former guardians could fill a guardian's memory with made-up rosters.
 - [1030](bug-1030-image-erases-confirmed-records.md): a disk image erased confirmed records, from the mirror too.
 - [1031](bug-1031-image-erases-a-second-mints-payout.md): with two mints, an image erased a settled payout of the second.
@@ -544,7 +544,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1244](bug-1244-second-replacement-needs-a-sixth.md): a second replacement waits for a guardian that was off during the first. **Open.**
 - [1245](bug-1245-ready-while-no-note-is-issued.md): guardians say that they are ready while no note is issued. **Open.**
 - [1246](bug-1246-lies-of-an-ended-era.md): a cheat that stamps an ended era on its lies is not named. **Open.**
-- [1247](bug-1247-only-backups-cannot-restart.md): if only backups of the guardians are left, the guide's restart cannot begin. **Open.**
+- [1247](bug-1247-only-backups-cannot-restart.md): if only backups of the guardians are left, the guide's restart cannot begin.
 - [1248](bug-1248-lost-payout-of-fees.md): after a restart has lost a payout of fees, the audit says "NOT backed" for good. **Open.**
 - [1300](bug-1300-crowd-stops-a-gateway.md): a crowd brings a gateway to nothing.
 - [1301](bug-1301-questions-cap-a-gateway.md): a gateway serves at most 1,111 wallets a second.
@@ -578,5 +578,8 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1420](bug-1420-a-ban-lapses-while-the-liar-lies.md): a guardian that never stopped lying was trusted again every 30 s.
 - [1440](bug-1440-first-votes-are-dropped.md): guardians that started together lost their first term.
 - [1441](bug-1441-slow-first-dials.md): they were slow to find each other.
+- [1450](bug-1450-answers-of-those-who-stayed.md): a client that had followed a replacement took answers from the images of those who stayed.
+- [1451](bug-1451-backups-of-an-earlier-era.md): backups from before the present era cannot restart the mint. **Open.**
+- [1452](bug-1452-late-holder-is-never-probed.md): guardians on backups did not fetch from a true folder that was found late.
 - [1460](bug-1460-import-builds-temporary-tables.md): an import took three times the CPU of release 0.5. **Partly mended.**
 - [1470](bug-1470-abort-of-an-ended-transaction.md): the web wallet aborted a transaction that the browser had ended.
