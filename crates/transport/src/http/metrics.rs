@@ -11,16 +11,19 @@ pub(super) type Encode = Arc<dyn Fn() -> String + Send + Sync>;
 
 pub(super) fn page(encode: Option<Encode>, tls: Option<Tls>, door: Door) -> Router {
     let metrics = async move || {
+        let has_metrics = encode.is_some();
         let mut text = encode.map(|encode| conform(&encode())).unwrap_or_default();
         let mut add = |name: &str, kind: &str, help: &str, value: &dyn Display| {
             let name = format!("harbormint_{name}");
             text += &format!("# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {value}\n");
         };
-        let (wait, turned_away) = door.figures();
-        let help = "How long the oldest connection or call has waited to be let in.";
-        add("door_wait_seconds", "gauge", help, &wait.as_secs_f64());
-        let help = "Connections and calls that were told to try later, since too many waited.";
-        add("door_turned_away_total", "counter", help, &turned_away);
+        if has_metrics {
+            let (wait, turned_away) = door.figures();
+            let help = "How long the oldest connection or call has waited to be let in.";
+            add("door_wait_seconds", "gauge", help, &wait.as_secs_f64());
+            let help = "Connections and calls that were told to try later, since too many waited.";
+            add("door_turned_away_total", "counter", help, &turned_away);
+        }
         if let Some(expiry) = tls.map(|tls| tls.expiry().timestamp()) {
             let help = "When the certificate in use expires.";
             add("tls_expiry_timestamp_seconds", "gauge", help, &expiry);
