@@ -202,7 +202,7 @@ mod tests {
     use std::net::IpAddr;
 
     use futures::{FutureExt, future::BoxFuture};
-    use tokio::time::advance;
+    use tokio::{task::coop::unconstrained, time::advance};
 
     use super::*;
 
@@ -221,8 +221,9 @@ mod tests {
         (door, place)
     }
 
+    /// Tokio would call them pending once a task has seen many.
     fn join(door: &Door, sources: impl Iterator<Item = usize>) -> Vec<Waiting> {
-        sources.map(|number| door.enter(Some(source(number))).boxed()).collect()
+        sources.map(|number| unconstrained(door.enter(Some(source(number)))).boxed()).collect()
     }
 
     /// Takes out those who have been turned away, and gives their indices.
