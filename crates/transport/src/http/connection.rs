@@ -203,6 +203,9 @@ impl Connection {
             let (allowance, mut is_let_in) = (&visit.allowance, false);
             let answer = async {
                 if turn.await.is_none() {
+                    if !is_multiplexed {
+                        allowance.charge(price::MESSAGE);
+                    }
                     // Its connection can carry the next call only once this one's body has come.
                     let body = request.into_body().into_data_stream().count();
                     _ = timeout(IDLE_TIMEOUT, body).await;

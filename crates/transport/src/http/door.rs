@@ -188,6 +188,7 @@ impl Drop for Place {
             && let Some(&first) = line.waiting.keys().next()
             && let Some(next) = line.remove(first)
         {
+            // A place that is sent and never taken is dropped by its receiver, and so not under this lock.
             match next.place.send(Self { door: Some(door.clone()), given_at: now }) {
                 Ok(()) => line.places_taken += 1,
                 // Its caller has left.

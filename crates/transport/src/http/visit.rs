@@ -80,7 +80,7 @@ impl Visit {
         self.allowance.balance() >= price::MESSAGE
     }
 
-    /// Gives the server's budget back all that the visit took, if it has done useful work.
+    /// Gives the server's budget back what the visit took by right of way, if it has done useful work.
     /// So the budget limits only visits that come to nothing.
     pub fn settle(&self) {
         if self.is_useful() && !self.is_settled.swap(true, Relaxed) {
