@@ -420,7 +420,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1015](bug-1015-newcomer-not-heard.md): images opened beside a running newcomer, if the reserve's machine had been silent.
 - [1016](bug-1016-gateway-overwrites-its-proof.md): members who wait at a gateway erase its proof of a lost replacement.
 - [1017](bug-1017-earlier-restart.md): a client takes a restart from before a seating for the one that has lost it. **Partly mended.**
-- [1018](bug-1018-too-few-stayers.md): after a restart has lost a replacement, clients need every guardian who stayed.
+- [1018](bug-1018-too-few-stayers.md): after a restart has lost a replacement, clients need every guardian who stayed. **Partly mended.**
 - [1019](bug-1019-made-up-seatings.md): former guardians could fill a guardian's memory with made-up rosters.
 - [1030](bug-1030-image-erases-confirmed-records.md): a disk image erased confirmed records, from the mirror too.
 - [1031](bug-1031-image-erases-a-second-mints-payout.md): with two mints, an image erased a settled payout of the second.

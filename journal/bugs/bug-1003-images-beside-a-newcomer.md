@@ -40,6 +40,9 @@ Those now keep their links and [take no answer](bug-1450-answers-of-those-who-st
 
 So the limit needs a payee that has not heard of the change either. Its files are the same in both histories too, and it must be paid in the first.
 
+[A second review](../review-of-the-door-and-six-limits.md) upheld it for that case. It ends once a gateway that has the seating reaches the founders, with or without a later receipt, since its handover tells the histories apart.
+That such a gateway only refuses them, while others are paid twice, is still a bug. It has no test that is expected to fail.
+
 Each of these would make the histories differ, or treat the first otherwise:
 
 | way | why not |

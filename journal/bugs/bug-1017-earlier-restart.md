@@ -1,6 +1,6 @@
 # Bug 1017: a client took a restart from before a seating for the one that had lost it
 
-**Mended.** It was the rest of [bug 1013](bug-1013-seating-dropped-without-restart.md), and was seen while that was mended. For additions and removals, release 0.5 does not have it.
+**Mended for a client that has the handover. Open for one that lacks it.** It was the rest of [bug 1013](bug-1013-seating-dropped-without-restart.md), and was seen while that was mended. For additions and removals, release 0.5 does not have it.
 
 A roster signed a restart. Later, images were taken, a guardian was seated, and all the images were put back. Their eras showed a restart by that roster, so a client with no recent receipt dropped the seating, and could take a token that had been paid since.
 
@@ -13,7 +13,7 @@ A link names no era, so the client could not tell whether the restart came befor
 Both wallets and the gateway [keep the eras up to their last handover](bug-1450-answers-of-those-who-stayed.md). They drop a seating only for eras that lack its handover, and have a restart which did not lead to it.
 A gateway that shows the true eras beside the images' reports gains nothing. `Handovers::loss` has the rule, and `signerOfLoss` in the web wallet.
 
-## What cannot be told
+## What is left
 
 A wallet may have a seating and never get its handover: it had the link from a mint update, while it or its gateway ran 0.5, or in the moment before the handover, and has not been online since.
 
@@ -25,6 +25,12 @@ The links and the restart can have the same bytes in both, and the second must n
 A link that named its era would close this. Wallets of 0.5 could not read a new kind of change. An existing kind that does nothing, such as the removal of a gateway that nobody has, could carry the number.
 That was not built: it would not cover the seatings that exist, nor a restart between an order and its seating, and operators with different releases would propose different amendments.
 
+[A separate review](../review-of-the-door-and-six-limits.md) upheld this as a limit only for links that exist already, in a wallet whose program never had or kept the handover, which has no receipt that needs them and hears only the images. The rest is a bug:
+
+- A mint update could carry the handovers, which its writer has.
+- Those who endorse a future seating know the era that it ends, and could sign that beside the link. That also covers the moment before the handover, and a restart between an order and its seating. That wallets of 0.5 could not read it is only a cost.
+
 ## The tests
 
 `a_client_takes_no_restart_from_before_a_seating_for_its_loss`, `a_client_with_the_handover_knows_which_restart_has_lost_its_seating`, and "a wallet takes no restart from before a seating for its loss" in `web/test/replacements.test.ts`.
+The first also has a client with the links alone, for which it is expected to fail.

@@ -1,6 +1,6 @@
 # Bug 1041: entries that were made alone passed for confirmed, and reached no guardian
 
-**Mended.** Found by a separate review, and shown on real programs by a separate test.
+**Partly mended.** Found by a separate review, and shown on real programs by a separate test.
 
 **How it showed.** After `go-alone` the keeper credited an account, and was told the same as ever. The disk was lost. The restore called itself whole, and the audit passed.
 
@@ -31,5 +31,10 @@ The spare log is a new file, and `spare-log-path` another. A whole backup for ea
 - With no guardian up, an entry is lost unnoticed if the spare log is lost too, or was never written: the reserve has had no backup, or cannot write beside it. `go-alone` says so. No other disk then has the entry.
 - If only guardians have the entries, and the image has others confirmed before it hears of them, the loss is noticed, and they must be entered again.
 - Guardians of 0.5 show no record.
+
+[A second review](../review-of-the-door-and-six-limits.md) found the first of these a limit only if every disk that had the entry is lost: no guardian stored it, the reserve's disk and the spare log's are both gone, and no member shows a signed verdict. No test asserts that default yet. The other two points are bugs, and so are these:
+
+- The reserve knows before it answers that the spare log was never written, or cannot be written any more. It could refuse, unless the keeper has asked for a single copy.
+- If the backup survives and the spare log beside it does not, a restore notices nothing. It would if each backup made the file, and recorded that it had.
 
 **The tests.** `lab/blackbox/test_alone.py`: `test_an_image_does_not_erase_a_credit_that_was_made_alone`, `test_a_guardian_that_waits_for_the_mint_stores_what_is_entered_alone` and `test_what_is_entered_with_no_guardian_up_outlasts_an_image_and_the_disk`. The model `mirror` does not have spells.

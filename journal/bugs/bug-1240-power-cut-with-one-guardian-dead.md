@@ -12,6 +12,10 @@
 - In the second, images are taken at T. G comes back, and payments are made. Later G is off again, and the others and the reserve start from the images.
 
 All machines that run hold the same bits in both, with any note that G was away, and G is silent in both. The second must wait, since G has a later receipt, and the fault model promises that one such disk is enough. So the first waits too.
-To open it would give up that promise for every image that was taken while a guardian was down. `one_true_disk_keeps_images_closed_and_the_true_folders_are_not_spoiled` asserts the default. No separate review has checked this argument yet.
+To open it would give up that promise for every image that was taken while a guardian was down. `one_true_disk_keeps_images_closed_and_the_true_folders_are_not_spoiled` asserts the default.
+
+[A separate review](../review-of-the-door-and-six-limits.md) found that this stands, and extended it to a reserve that runs on, as in the test, and to three reboots of seven. In the second history, let the rebooted guardians and the dead ones be cut off from the reserve and from the others at T.
+They answer without rows after a second, since payments must go on without the reserve, and then go back to their images. Those who ran on see the same silence as in a power cut.
+So the test below should come to assert that the guardians wait, and open after f+1 words.
 
 **The test.** cheats: `a_power_cut_heals_although_one_guardian_has_long_been_dead` is expected to fail.

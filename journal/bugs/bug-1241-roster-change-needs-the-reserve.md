@@ -15,5 +15,14 @@
 ## What is left
 
 If the reserve dies after the last vote, or after a newcomer's last word, and before the handover, payments wait for it and nothing can call the change off. That needs another way to end an era, which has not been tried.
-No such way can help while a guardian that stays is silent too. A guardian that has pledged then sees the same as if the silent one, the leaver and a cheat had ended the era with a reserve that it cannot reach, and to answer would be [the fork that pledges prevent](../pledges.md). The test below is that case. No separate review has checked this argument yet.
+We argued that no such way can help while a guardian that stays is silent too. A guardian that has pledged then sees the same as if the silent one, the leaver and a cheat had ended the era with a reserve that it cannot reach, and to answer would be [the fork that pledges prevent](../pledges.md).
+
+[A separate review](../review-of-the-door-and-six-limits.md) found that too wide:
+
+- Of seven, one silent guardian, the leaver and two cheats are four, and a handover takes five. So an honest guardian who is heard would know of it.
+- Of four, it leaves out the newcomer. If a handover also took t of the next roster, then two who stay and the newcomer could bind themselves not to approve it, and so show that the era will not end.
+
+It stands only while the reserve cannot be reached and fewer than t of the next roster are heard, counting the newcomer. The test below happens to be that case, since its newcomer never runs after its last word.
+The bug stays open, and still needs a test in which only the reserve dies, or in which one of seven is silent too.
+
 cheats' `members_pay_each_other_although_the_reserve_dies_just_as_a_newcomer_is_ready` is expected to fail.

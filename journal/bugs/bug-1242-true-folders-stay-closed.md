@@ -7,8 +7,11 @@
 **The cause.** The images leave rows for their block. A row does not say whether anybody got a receipt from it, so the true folders must assume that somebody did.
 
 **What cannot be told.** Let the images be replaced before any has halted. In one history the request's sender is gone before the answer, and in the other it gets its receipt.
-A row is stored before the answer, and an answer leaves no trace at the reserve. So the true folders and the reserve hold the same bits in both, and to open would contradict a receipt in the second. No separate review has checked this argument yet. The test below is this case.
+A row is stored before the answer, and an answer leaves no trace at the reserve. So the true folders and the reserve hold the same bits in both, and to open would contradict a receipt in the second.
 
-**What to try** for images that have halted. A guardian that has sent no answer from a block, and now never will, could withdraw its row. That needs a model with a rival block and with halts, and has not been tried.
+[A separate review](../review-of-the-door-and-six-limits.md) found that this stands while the images have not halted, and added a step. It would not help if a row said that nobody has been answered yet. The reserve may be cut off after it has stored that row, and the sender may come back.
+The guardians must then answer without the reserve, which holds the same bits. The test below is this case, and should come to assert that the true folders stay closed until a signed restart.
+
+**What to try** for images that have halted. A guardian that has sent no answer from a block, and now never will, could withdraw its row. That needs a model with a rival block and with halts, and has not been tried. This case stays a bug, and has no test of its own.
 
 **The test.** cheats: `true_folders_reopen_the_mint_after_images_have_ordered_a_block_for_nobody` is expected to fail.

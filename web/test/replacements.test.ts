@@ -66,25 +66,32 @@ test("a wallet drops an addition that a restart has lost, and pays again", async
   assert.equal((await world.run(phone.wallet.redeem(70n))).status, "done");
 });
 
-test("a wallet keeps an addition that disk images lack, unless a restart is signed and countersigned", async (t) => {
-  const world = new Simulation(t);
-  const phone = await world.member();
-  world.mint.add();
-  await world.run(phone.wallet.checkOvertaken());
-  world.mint.loseAmendments();
-  const [seal, restart] = [world.mint.eras[0]!, world.mint.eras[1]!];
-  for (const eras of [
-    [],
-    [seal],
-    [seal, { ...restart, approvals: restart.approvals.slice(1) }],
-    [seal, { ...restart, approvals: seal.approvals }],
-    [seal, { ...restart, countersignature: seal.countersignature }],
-  ]) {
-    world.mint.eras = eras;
+for (const knows of ["has the handover", "lacks the handover"]) {
+  test(`a wallet keeps an addition that disk images lack, unless a restart is signed and countersigned, if it ${knows}`, async (t) => {
+    const world = new Simulation(t);
+    const phone = await world.member();
+    world.mint.add();
+    if (knows === "lacks the handover") phone.network = without(/eras/);
     await world.run(phone.wallet.checkOvertaken());
-    assert.equal(phone.wallet.mint.n, 5);
-  }
-});
+    phone.network = SOUND;
+    world.mint.loseAmendments();
+    const [seal, restart] = [world.mint.eras[0]!, world.mint.eras[1]!];
+    for (const eras of [
+      [],
+      [seal],
+      [seal, { ...restart, approvals: restart.approvals.slice(1) }],
+      [seal, { ...restart, approvals: seal.approvals }],
+      [seal, { ...restart, countersignature: seal.countersignature }],
+    ]) {
+      world.mint.eras = eras;
+      await world.run(phone.wallet.checkOvertaken());
+      assert.equal(phone.wallet.mint.n, 5);
+    }
+    world.mint.eras = [seal, restart];
+    await world.run(phone.wallet.checkOvertaken());
+    assert.equal(phone.wallet.mint.n, 4);
+  });
+}
 
 test("a wallet keeps an addition that its receipt needs, until a restart writes that off", async (t) => {
   const world = new Simulation(t);
@@ -126,20 +133,24 @@ for (const [leavers, signers, isBelieved] of [
   [[0, 1], [0, 1, 2], false],
   [[0, 1, 2], [0, 1, 2, 3], false],
 ] as const) {
-  test(`after ${leavers.join()} have left, ${signers.join()} ${isBelieved ? "can" : "cannot"} lead a wallet back without its reserve`, async (t) => {
-    const world = new Simulation(t);
-    const phone = await world.member();
-    for (const seat of leavers) world.mint.replace(seat);
-    await world.run(phone.wallet.checkOvertaken());
-    world.mint.startImages([]);
-    world.mint.restart("writesOff", NEW_RESERVE);
-    phone.network = async (call) => {
-      const [, nonce] = /\/head\/(\w+)/.exec(call.url) ?? [];
-      return nonce ? world.mint.headReports(nonce, [...signers]) : SOUND(call);
-    };
-    await world.run(phone.wallet.checkOvertaken());
-    assert.equal(phone.wallet.mint.chain.length, isBelieved ? 0 : 2 * leavers.length);
-  });
+  for (const lacking of ["its reserve", "its handovers"]) {
+    test(`after ${leavers.join()} have left, ${signers.join()} ${isBelieved ? "can" : "cannot"} lead a wallet back without ${lacking}`, async (t) => {
+      const world = new Simulation(t);
+      const phone = await world.member();
+      for (const seat of leavers) world.mint.replace(seat);
+      if (lacking === "its handovers") phone.network = without(/eras/);
+      await world.run(phone.wallet.checkOvertaken());
+      assert.equal(phone.wallet.mint.chain.length, 2 * leavers.length);
+      world.mint.startImages([]);
+      world.mint.restart("writesOff", lacking === "its reserve" ? NEW_RESERVE : undefined);
+      phone.network = async (call) => {
+        const [, nonce] = /\/head\/(\w+)/.exec(call.url) ?? [];
+        return nonce ? world.mint.headReports(nonce, [...signers]) : SOUND(call);
+      };
+      await world.run(phone.wallet.checkOvertaken());
+      assert.equal(phone.wallet.mint.chain.length, isBelieved ? 0 : 2 * leavers.length);
+    });
+  }
 }
 
 test("a restart that its reserve has countersigned leads a wallet back past three replacements", async (t) => {
