@@ -187,10 +187,13 @@ async def restart_without_history(s):
     gateways_forget(s)
     restore(s)
     await sleep(5)
-    for words in (["seal", 0], ["restart", 0], ["restart", 0, "--accept-risk"]):
+    await s.denies_nothing(1, "backups that are not sealed yet", 5)
+    if not await approve(s, EVERYONE, "seal", 0):
+        return
+    for words in (["restart", 0], ["restart", 0, "--accept-risk"]):
         for code, said in await asyncio.gather(*(recover(s, g, *words) for g in EVERYONE)):
-            if "restart" in words:
-                s.ok(33, "only an accepted loss goes below the rows", code, words, said[-200:])
+            is_refused = code and "no ledger reaches the reserve's rows" in said
+            s.ok(33, "only an accepted loss goes below the rows", is_refused, words, said[-200:])
     await s.denies_nothing(1, "a refused restart", 5)
     (g,) = s.some(1)
     s.rig.kill(g)
