@@ -10,6 +10,9 @@
 
 A seal is allowed whenever some restart can follow, so `recover seal` now says that every ledger is short of the rows, and goes on. It loses nothing: operators who then find the true folders restart from those.
 
+[A separate review](../review-of-the-door-and-six-limits.md) found two slips in that. With `--without N`, where only N reaches the rows, `recover restart` said that it keeps every receipt up to there. And `recover seal` stopped listening once any t had answered, even below the rows.
+Both are mended, as `a_ledger_that_is_left_out_does_not_count_as_reaching_the_rows` and `a_seal_waits_for_the_last_guardian_only_while_the_others_are_below_the_rows` show.
+
 **The cost.** `--accept-loss` can now give up receipts that the reserve has recorded. The reserve must run this release for that.
 
 **The tests.** federation: `a_restart_that_accepts_a_loss_reopens_backups_beside_a_sound_reserve`, and `a_restart_below_the_rows_is_refused_and_the_true_folders_still_reopen_the_mint`.

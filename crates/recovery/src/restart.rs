@@ -146,9 +146,14 @@ impl Survey {
         self.secured_height
     }
 
-    /// Whether every ledger is short of that.
-    pub fn is_below_the_rows(&self) -> bool {
-        self.inventories.values().all(|it| it.height < self.secured_height)
+    /// Whether every ledger is short of that, not counting those of the guardians in `without`.
+    pub fn is_below_the_rows(&self, without: &BTreeSet<GuardianId>) -> bool {
+        self.heeded(without).all(|(_, it)| it.height < self.secured_height)
+    }
+
+    /// Whether a seal need wait for nobody else. Below the rows, a slow guardian may have the true folder.
+    pub fn is_enough_to_seal(&self) -> bool {
+        self.seal().is_ok() && !self.is_below_the_rows(&BTreeSet::new())
     }
 
     /// The motion to seal the era. A seal cannot be undone, so it needs a restart that can follow.
@@ -316,6 +321,23 @@ mod tests {
 
     fn restart_at_risk(survey: &Survey) -> Result<Motion, Objection> {
         survey.restart(GuardianId(0), &Choices { accept_risk: true, ..Choices::default() })
+    }
+
+    #[test]
+    fn a_ledger_that_is_left_out_does_not_count_as_reaching_the_rows() {
+        let survey = survey(true, &[4, 4, 4, 6], |_, _| ());
+        assert_eq!(restart(&survey, true, &[3]), Ok(4));
+        assert!(survey.is_below_the_rows(&[GuardianId(3)].into()));
+        assert!(!survey.is_below_the_rows(&[GuardianId(2)].into()));
+        assert!(!survey.is_below_the_rows(&BTreeSet::new()));
+    }
+
+    #[test]
+    fn a_seal_waits_for_the_last_guardian_only_while_the_others_are_below_the_rows() {
+        let is_enough = |heights| survey(false, heights, |_, _| ()).is_enough_to_seal();
+        assert!(!is_enough(&[4, 4, 4]));
+        assert!(!is_enough(&[5, 5]));
+        assert!(is_enough(&[4, 4, 5]));
     }
 
     const ONE_ORIGINAL: Objection = Objection::FewOriginals { originals: 1, needed: 2 };

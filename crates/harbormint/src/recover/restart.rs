@@ -1,6 +1,6 @@
 //! The steps of a signed restart, and the survey that each of them begins with.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use harbormint_audit::{hear_enough, inventories, inventory};
@@ -27,7 +27,8 @@ const POLL_GAP: Duration = Duration::from_millis(200);
 /// Fails if the next step would be refused.
 pub async fn show(operator: &Signatory) -> Result<()> {
     let minutes = operator.minutes().await?;
-    let (survey, era) = (survey(operator, &minutes, |_| false).await?, number(&minutes.eras));
+    let (survey, era) =
+        (survey(operator, &minutes, &BTreeSet::new(), |_| false).await?, number(&minutes.eras));
     if minutes.eras.is_sealed() {
         let motion = survey.restart(operator.guardian()?, &Choices::default())?;
         say(&format!("`harbormint recover restart {era}` approves {}.", describe(&motion)))
@@ -43,7 +44,8 @@ pub async fn seal(operator: &Signatory, era: usize) -> Result<()> {
     let mut minutes = minutes_since(operator, era).await?;
     if !is_done(&minutes.eras) {
         // No further answer could speak against a seal.
-        let survey = survey(operator, &minutes, |it| it.seal().is_ok()).await?;
+        let survey =
+            survey(operator, &minutes, &BTreeSet::new(), Survey::is_enough_to_seal).await?;
         let motion = seal_after(&survey, operator).await?;
         minutes = operator.uphold(motion, async |it| is_done(&it.eras)).await?;
     }
@@ -68,7 +70,9 @@ pub async fn replace_reserve(operator: &Signatory, new: ReserveInfo) -> Result<(
     let mut minutes = operator.minutes().await.context(unfit)?;
     let is_done = |it: &Minutes| it.eras.reserve(federation) == identity;
     if !is_done(&minutes) {
-        seal_after(&survey(operator, &minutes, |it| it.seal().is_ok()).await?, operator).await?;
+        let survey =
+            survey(operator, &minutes, &BTreeSet::new(), Survey::is_enough_to_seal).await?;
+        seal_after(&survey, operator).await?;
         let motion = Motion::ReplaceReserve(Succession { era, previous, identity, url });
         say(&format!(
             "You approve {}. All that the lost reserve held must be paid in anew.",
@@ -173,7 +177,7 @@ pub async fn restart(operator: &Signatory, era: usize, choices: &Choices) -> Res
     if number(&minutes.eras) == era {
         let me = operator.guardian()?;
         let is_enough = |it: &Survey| it.restart(me, choices).is_ok();
-        let survey = survey(operator, &minutes, is_enough).await?;
+        let survey = survey(operator, &minutes, &choices.without, is_enough).await?;
         let mut motion = survey.restart(me, choices)?;
         if let Motion::Restart(restart) = &mut motion {
             restart.amendments = Some(amendments_head(operator).await?);
@@ -201,6 +205,7 @@ async fn minutes_since(operator: &Signatory, era: usize) -> Result<Minutes> {
 async fn survey(
     operator: &Signatory,
     minutes: &Minutes,
+    without: &BTreeSet<GuardianId>,
     is_enough: impl Fn(&Survey) -> bool,
 ) -> Result<Survey> {
     let (federation, eras) = (&operator.federation, &minutes.eras);
@@ -214,7 +219,7 @@ async fn survey(
         let answers = Vec::from_iter(federation.guardian_ids().zip(answers));
         let inventories = answers.iter().filter_map(|(id, it)| Some((*id, it.clone().ok()?)));
         let survey = sum_up(inventories.collect());
-        if is_last || !survey.is_below_the_rows() {
+        if is_last || !survey.is_below_the_rows(without) {
             break (answers, survey);
         }
         sleep(POLL_GAP).await;
@@ -228,11 +233,12 @@ async fn survey(
         say(&format!("  {id:>2}  {holds:<56}  {}", guardian.name))?;
     }
     let secured = survey.secured_height();
-    if survey.is_below_the_rows() {
+    if survey.is_below_the_rows(without) {
+        let but = if without.is_empty() { "" } else { ", not counting those that you leave out" };
         say(&format!(
-            "The reserve's rows reach block {secured}, and every ledger above is short of that. Look \
-             for the folders that last served. A restart without them takes `--accept-loss`, and \
-             lets spent notes be spent again."
+            "The reserve's rows reach block {secured}, and every ledger above is short of that{but}. \
+             Look for the folders that last served. A restart without them takes `--accept-loss`, \
+             and lets spent notes be spent again."
         ))?;
     } else {
         say(&format!(
