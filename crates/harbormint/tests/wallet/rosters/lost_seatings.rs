@@ -4,15 +4,16 @@ use harbormint_client::{
     Config, Quorum,
     amendments::{follow_gateway, follow_guardian},
 };
-use harbormint_protocol::Followed;
+use harbormint_protocol::{Federation, Followed};
 use harbormint_transport::http::proxy::Proxy;
 
 use super::*;
 
 impl Changing<'_> {
-    /// How many links a client that has all of them is left with, once it has asked the gateway or guardian at `url`.
-    fn links_after_asking(&self, url: &str) -> usize {
-        let (client, proxy) = (self.known.clone(), Proxy::default());
+    /// How many links a copy of `known` is left with, once it has asked the gateway or guardian at `url`.
+    fn links_left(&self, known: &Federation, url: &str) -> usize {
+        let (client, proxy) = (known.clone(), Proxy::default());
+        known.held_receipt().into_iter().for_each(|it| client.hold_receipt(it));
         let runtime = tokio::runtime::Runtime::new().unwrap();
         let followed = if url == self.local.url(GATEWAY) {
             runtime.block_on(follow_gateway(&client, url, &proxy))
@@ -21,6 +22,11 @@ impl Changing<'_> {
         };
         followed.unwrap();
         client.amendments().0.len()
+    }
+
+    /// The same for a client that has all links, but no handover and no receipt.
+    fn links_after_asking(&self, url: &str) -> usize {
+        self.links_left(&self.known, url)
     }
 
     /// Makes these changes after images have been taken. The images then open, and no receipt is shown to them.
@@ -42,14 +48,15 @@ impl Changing<'_> {
         until(|| self.gateway_lacks(1));
     }
 
-    /// Has the client of [`Self::links_after_asking`] ask the gateway once more, as any does that is online.
-    fn follow_handovers(&self) {
-        let (url, proxy) = (self.local.url(GATEWAY), Proxy::default());
+    /// A client that has all links, and has asked the gateway for their handovers, as any does that is online.
+    fn client_with_handovers(&self) -> Federation {
+        let (client, url, proxy) = (self.known.clone(), self.local.url(GATEWAY), Proxy::default());
         let runtime = tokio::runtime::Runtime::new().unwrap();
         until(|| {
-            _ = runtime.block_on(follow_gateway(&self.known, &url, &proxy));
-            self.known.handovers().roster_number() == self.known.roster_number()
+            _ = runtime.block_on(follow_gateway(&client, &url, &proxy));
+            client.handovers().roster_number() == client.roster_number()
         });
+        client
     }
 
     fn servers(&self) -> [String; 2] {
@@ -78,12 +85,12 @@ fn a_client_takes_no_restart_from_before_a_seating_for_its_loss() {
     mint.restart(0, "--accept-risk");
     let alice = Member::funded(&mint.local, folder.path());
     let update = || alice.succeeds("mint-update --after 0");
-    let mut followed = None;
+    let (mut followed, mut online) = (None, None);
     mint.lose(|mint| {
         mint.change(None, true);
         // Neither has a receipt of the new roster.
         alice.succeeds("balance");
-        mint.follow_handovers();
+        online = Some(mint.client_with_handovers());
         followed = Some(update());
     });
     for way in ["", " --direct"] {
@@ -92,12 +99,20 @@ fn a_client_takes_no_restart_from_before_a_seating_for_its_loss() {
         assert_eq!(Some(update()), followed);
     }
 
+    let online = online.unwrap();
     for url in mint.servers() {
-        assert_eq!(mint.links_after_asking(&url), mint.known.amendments().0.len());
+        assert_eq!(mint.links_left(&online, &url), online.amendments().0.len());
     }
+
+    // This client has only the links. It also keeps them whenever a guardian is late.
+    let keeps_links = (0..10).all(|_| mint.links_after_asking(&pages(&mint.local, 0)) > 0);
+    harbormint_known_bug::fails(1017, "has dropped the seating", || {
+        assert!(keeps_links, "it has dropped the seating");
+    });
+
     mint.restart(1, "--accept-loss");
     for url in mint.servers() {
-        until(|| mint.links_after_asking(&url) == 0);
+        until(|| mint.links_left(&online, &url) == 0);
     }
 }
 
@@ -186,7 +201,11 @@ fn a_gateway_and_a_wallet_drop_three_lost_replacements_while_the_one_who_stayed_
 fn a_client_waits_for_a_slow_guardian_whose_word_it_needs() {
     let folder = tempfile::tempdir().unwrap();
     let mut mint = Changing::found(folder.path());
-    mint.lose(|mint| mint.change(Some(3), true));
+    let mut online = None;
+    mint.lose(|mint| {
+        mint.change(Some(3), true);
+        online = Some(mint.client_with_handovers());
+    });
     mint.restart(0, "--accept-loss");
     let slow = Pid::from_raw(mint.local.pid(node(1)).unwrap() as i32).unwrap();
     for url in mint.servers() {
@@ -201,8 +220,18 @@ fn a_client_waits_for_a_slow_guardian_whose_word_it_needs() {
             })
         });
     }
+
+    // The three that are left are an open mint.
+    mint.stop(&[1]);
+    let (online, url) = (online.unwrap(), pages(&mint.local, 0));
+    until(|| mint.links_left(&online, &url) == 0);
+    let links = mint.links_after_asking(&url);
+    harbormint_known_bug::fails(1018, "keeps the lost links", || {
+        assert!(links == 0, "without the handover, it keeps the lost links");
+    });
 }
 
+/// The images' restart leaves the receipt as the only reason to keep them.
 #[test]
 fn a_gateway_keeps_the_links_of_a_receipt_that_halts_nobody() {
     let folder = tempfile::tempdir().unwrap();
@@ -211,18 +240,40 @@ fn a_gateway_keeps_the_links_of_a_receipt_that_halts_nobody() {
     let alice = Member::funded(&mint.local, folder.path());
     let token = alice.token("send 100");
     mint.take_images();
+    let roster = mint.roster.clone();
     for leaver in [3, 2] {
         mint.change(mint.sites().iter().position(|it| *it == leaver), true);
     }
+    let [holder, other] = [(); 2].map(|()| mint.client_with_handovers());
     // Only one founder signs the receipt.
     mint.stop(&[0]);
-    mint.receive(&Member::join(&mint.local, folder.path().join("bob")), &token);
+    let bob = Member::join(&mint.local, folder.path().join("bob"));
+    mint.receive(&bob, &token);
+    holder.hold_receipt(decode(&fs::read(mint.receipt_file()).unwrap()).unwrap());
+    let update = || bob.succeeds("mint-update --after 0");
+    let followed = update();
     mint.stop(&[4, 5]);
+    mint.roster = roster;
     mint.start_images(&FOUNDERS);
+    mint.wait_until_ready(&FOUNDERS);
+    mint.restart(1, "--accept-risk");
 
+    let url = pages(&mint.local, 0);
+    until(|| mint.links_left(&other, &url) == 0);
     let log = mint.local.layout().log(GATEWAY);
+    let complaints =
+        || fs::read_to_string(&log).unwrap().matches("have lost a change of their roster").count();
+    let before = complaints();
+    assert_eq!(mint.links_left(&holder, &url), holder.amendments().0.len());
+    let paid = bob.start("redeem 10 --timeout 6 --direct").wait_with_output().unwrap();
+    assert!(!paid.status.success());
+    assert_eq!(update(), followed);
     until(|| {
         assert!(!mint.gateway_lacks(1));
-        fs::read_to_string(&log).unwrap().matches("have lost a change of their roster").count() > 4
+        complaints() > before + 4
     });
+
+    mint.restart(2, "--accept-loss");
+    until(|| mint.links_left(&holder, &url) == 0);
+    until(|| mint.gateway_lacks(1));
 }
