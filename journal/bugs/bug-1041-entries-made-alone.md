@@ -1,6 +1,6 @@
 # Bug 1041: entries that were made alone passed for confirmed, and reached no guardian
 
-**Mended.** Found by a separate review, and shown on real programs by a separate test.
+**Mended in part.** Found by a separate review, and shown on real programs by a separate test.
 
 **How it showed.** After `go-alone` the keeper credited an account, and was told the same as ever. The disk was lost. The restore called itself whole, and the audit passed.
 
@@ -24,12 +24,15 @@ The spare log is a new file, and `spare-log-path` another. A whole backup for ea
 | Letting the pin pass the mirror again | That is bug 1033, and a guardian's restart forgets the move. |
 | No entries without a second copy | Members of a mint that has closed for good could not cash out. |
 
+A separate test of this fix had such an image write over the spare log, after a new backup. The reserve now compares a spare log with its folder before it first writes there: `test_an_image_does_not_write_over_the_spare_log`.
+
 **What it costs.** While alone, each commit syncs a second file, and a backup disk that hangs holds the book up. A guardian makes one more call when it reconnects, which a reserve of 0.5 refuses. A cheat that keeps an abandoned record stops the reserve once, until `reserve confirm`.
 
 **What is left.**
 
 - With no guardian up, an entry is lost unnoticed if the spare log is lost too, or was never written: the reserve has had no backup, or cannot write beside it. `go-alone` says so. No other disk then has the entry.
 - If only guardians have the entries, and the image has others confirmed before it hears of them, the loss is noticed, and they must be entered again.
+- An image from before the first backup into the spare log's folder does not know where that is. With no guardian up, it erases those entries unnoticed, unless it goes alone or restarts after a backup into that folder. `test_an_image_from_before_the_first_backup_finds_the_spare_log` is expected to fail.
 - Guardians of 0.5 show no record.
 
 **The tests.** `lab/blackbox/test_alone.py`: `test_an_image_does_not_erase_a_credit_that_was_made_alone`, `test_a_guardian_that_waits_for_the_mint_stores_what_is_entered_alone` and `test_what_is_entered_with_no_guardian_up_outlasts_an_image_and_the_disk`. The model `mirror` does not have spells.

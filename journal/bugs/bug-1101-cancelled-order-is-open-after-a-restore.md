@@ -11,6 +11,13 @@
 | Cancelling every open order at a restore | It refuses customers who are about to pay. |
 | A mark for every cancellation | Each would cost a fee and a round of the mint, and a till's key could spend the shop's money that way. |
 
+A separate test of this fix found four faults, which are mended. `lab/blackbox/test_revocations.py` shows the first two, and the others have no test.
+
+- A restore removed a code that an empty shop had made again. The books now remember having seen its removal.
+- An order that was pending in the backup opened again.
+- An order that was made during a backup was not noted. The copy and the books are now noted after the snapshot too.
+- Books and backups of 0.5 had noted nothing. All that is in use at their first opening now counts as backed up.
+
 **What it costs.** One change for each such cancellation or removal, and one more read at a start. The books have two more tables, which release 0.5 leaves alone. The shop looks at one of them each second, since `key remove` is another process.
 
 **What is left.** An image brings back an order or a code that no backup had: `an_order_that_no_backup_has_stays_cancelled_on_an_image` is expected to fail. A mark is also missing if the books are lost while the shop is empty or the mint is down, or after a code's fourth removal since the last backup.

@@ -7,6 +7,7 @@ import subprocess
 from contextlib import closing
 from pathlib import Path
 
+from known_bug import fails
 from test_town import InTown
 from upgrade.mint import GUARDIANS, RESERVE, until
 from upgrade.town import IBAN, IBANS
@@ -124,6 +125,28 @@ class Alone(InTown):
         # The spare log begins after the later backup, and the mirror has what lies between.
         self.restore("monday")
         self.assertEqual(self.town.ada("account")["amount"], 6000)
+
+    def go_back_before_the_first_backup(self) -> None:
+        self.take_image()
+        self.mint.run("reserve", "backup", "papers/monday.backup", "--data=data/reserve")
+        self.mint.kill(*(f"guardian-{number}" for number in GUARDIANS))
+        self.credit_alone()
+        self.start_image()
+        until("it has started", lambda: self.mint.get(RESERVE, "/ready"))
+
+    def test_an_image_does_not_write_over_the_spare_log(self) -> None:
+        self.go_back_before_the_first_backup()
+        self.mint.run("reserve", "backup", "papers/tuesday.backup", "--data=data/reserve")
+        with self.assertRaisesRegex(AssertionError, "this folder lacks"):
+            self.town.keeper("go-alone")
+        self.open_the_mint(GUARDIANS)
+        self.restore("monday")
+        self.assertEqual(self.town.ada("account")["amount"], 6000)
+
+    def test_an_image_from_before_the_first_backup_finds_the_spare_log(self) -> None:
+        self.go_back_before_the_first_backup()
+        with fails(1041, "not raised", self.id()), self.assertRaises(AssertionError):
+            self.town.keeper("go-alone")
 
     def test_a_refused_credit_adds_nothing_to_the_log_of_an_outdated_folder(self) -> None:
         address = self.town.ada("account")["address"]

@@ -252,6 +252,9 @@ fn keep(
             if book.tables.length() > length {
                 book.tables.date_new_lines()?;
             }
+            if witnesses.standing() == Standing::Alone && spare.follow_backup(book)? {
+                witnesses.miss_entries();
+            }
             if let Some(recorder) = &mut book.recorder {
                 recorder.set_alone(witnesses.standing() == Standing::Alone);
             }

@@ -5,7 +5,9 @@ CREATE TABLE IF NOT EXISTS revocable (
     subject TEXT PRIMARY KEY,
     -- How often its revocation may still be filed. It is 0 if no backup has it.
     marks_left INTEGER NOT NULL,
-    due TEXT CHECK (due IN ('revoked', 'granted'))
+    due TEXT CHECK (due IN ('revoked', 'granted')),
+    -- Whether these books have seen a revocation of it in the ledger.
+    was_revoked INTEGER NOT NULL DEFAULT 0
 ) STRICT;
 CREATE INDEX IF NOT EXISTS due_marks ON revocable (due) WHERE due IS NOT NULL;
 

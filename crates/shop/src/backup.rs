@@ -8,7 +8,7 @@ use rusqlite::{Connection, OpenFlags};
 
 use crate::{
     database::{Database, FILE},
-    revocations,
+    revocable,
 };
 
 /// Only a pending order or transfer can leave the books. Each later step of an order or a transfer has an event.
@@ -34,9 +34,12 @@ pub fn back_up(folder: &Path, file: &Path) -> Result<()> {
             !is_in(&own) && !is_in(&own.join("wallet")),
             "a backup belongs outside the shop's folder"
         );
-        database.transact(|books| Ok(revocations::note_backup(books)?))?;
+        database.transact(|books| Ok(revocable::note_backup(books)?))?;
         database.copy_to(draft.path())?;
+        // The shop may have made more meanwhile.
+        database.transact(|books| Ok(revocable::note_backup(books)?))?;
         let copy = Connection::open(draft.path())?;
+        revocable::note_backup(&copy)?;
         copy.execute("UPDATE shop SET anchor = NULL", ())?;
         let verdict: String = copy.query_row("PRAGMA integrity_check(1)", (), |row| row.get(0))?;
         ensure!(verdict == "ok", "the books are damaged: {verdict}");

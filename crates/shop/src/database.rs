@@ -23,7 +23,10 @@ use rusqlite::{
 use tempfile::NamedTempFile;
 use tracing::warn;
 
-use crate::limits::{BUSY_PAUSE, ROWS_PER_SECOND_MAX};
+use crate::{
+    limits::{BUSY_PAUSE, ROWS_PER_SECOND_MAX},
+    revocable,
+};
 
 const VERSION: u32 = 1;
 pub const FILE: &str = "shop.sqlite";
@@ -86,7 +89,12 @@ impl Database {
         let anchor = DirectoryId::create(&folder, FILE)?;
         self.commit(|books| {
             let standing = standing(books)?;
+            let is_of_0_5 = standing.is_some() && !books.table_exists(None, "revocable")?;
             books.execute_batch(include_str!("added.sql"))?;
+            if is_of_0_5 {
+                // That release did not note what its backups have.
+                revocable::note_backup(books)?;
+            }
             match standing {
                 None => {
                     books.execute_batch(include_str!("schema.sql"))?;
@@ -113,8 +121,9 @@ impl Database {
 /// For books that have gone back in time. One of their API keys may have been removed since.
 pub fn distrust(books: &Connection) -> rusqlite::Result<()> {
     books.execute("DELETE FROM api_keys", ())?;
-    // Later books may have removed that code.
-    books.execute("UPDATE revocable SET due = NULL WHERE due = 'granted'", ())?;
+    // Later books may have removed that code. One that was made again after a removal stays.
+    books
+        .execute("UPDATE revocable SET due = NULL WHERE due = 'granted' AND NOT was_revoked", ())?;
     skip_numbers(books)
 }
 

@@ -37,6 +37,7 @@ mod orders;
 mod page;
 mod recall;
 mod refunds;
+mod revocable;
 mod revocations;
 mod routes;
 mod sales;

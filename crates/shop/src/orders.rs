@@ -236,7 +236,11 @@ pub fn end_payment(
     // Anybody can make a printed code's orders, so those take room only once they are paid.
     let change = match code_of(&request.terms().id) {
         Some(_) => "DELETE FROM orders",
-        None => "UPDATE orders SET state = 'open', token_id = NULL, token = NULL",
+        // A backup may have it pending, although it was cancelled later.
+        None => {
+            "UPDATE orders SET token_id = NULL, token = NULL, state = iif(
+                (SELECT was_revoked FROM revocable WHERE subject = 'order ' || id), 'cancelled', 'open')"
+        }
     };
     let PaymentTerms { id, .. } = request.terms();
     let is_its_order = match get(shop, books, id) {

@@ -15,13 +15,10 @@ use tracing::warn;
 use crate::{
     books::{id_from, read, write},
     error::Error,
-    limits::{BATCH_TOKENS_MAX, PATIENCE, RETRY_DELAY, REVOCATIONS_MAX},
+    limits::{BATCH_TOKENS_MAX, PATIENCE, RETRY_DELAY},
+    revocable::LIVE,
     shop::{Shop, Stage, insist},
 };
-
-/// The subjects that can take a payment.
-const LIVE: &str = "SELECT 'order ' || id FROM orders WHERE state IN ('open', 'pending')
-    UNION ALL SELECT 'code ' || id FROM codes";
 
 const REVOKED: &str = "revoked";
 
@@ -31,15 +28,6 @@ pub fn of_order(id: &str) -> String {
 
 pub fn of_code(id: &str) -> String {
     format!("code {id}")
-}
-
-/// Call it before each backup, which then knows what to ask about too.
-pub fn note_backup(books: &Connection) -> rusqlite::Result<()> {
-    books.execute_batch(&format!(
-        "DELETE FROM revocable WHERE due IS NULL AND subject LIKE 'order %' AND subject NOT IN ({LIVE});
-         INSERT INTO revocable SELECT *, {REVOCATIONS_MAX}, NULL FROM ({LIVE}) WHERE TRUE
-         ON CONFLICT DO UPDATE SET marks_left = {REVOCATIONS_MAX}"
-    ))
 }
 
 pub fn is_in_backup(books: &Connection, subject: &str) -> Result<bool, Error> {
@@ -54,18 +42,18 @@ pub fn revoke(books: &Connection, subject: &str) -> Result<(), Error> {
 
 pub fn revoke_key(books: &Connection) -> Result<(), Error> {
     let subject = format!("key {:032x}", rand::random::<u128>());
-    write(books, "INSERT INTO revocable VALUES (?, 0, 'revoked')", [subject]).map(drop)
+    write(books, "INSERT INTO revocable VALUES (?, 0, 'revoked', 0)", [subject]).map(drop)
 }
 
 /// For a code, which may have been removed before under the same id.
 pub fn grant(books: &Connection, subject: &str) -> Result<(), Error> {
-    let query =
-        "INSERT INTO revocable VALUES (?, 0, 'granted') ON CONFLICT DO UPDATE SET due = 'granted'";
+    let query = "INSERT INTO revocable VALUES (?, 0, 'granted', 0) ON CONFLICT DO UPDATE SET due = 'granted'";
     write(books, query, [subject]).map(drop)
 }
 
 fn forget_if_idle(books: &Connection, subject: &str) -> Result<(), Error> {
-    let query = "DELETE FROM revocable WHERE subject = ? AND marks_left = 0 AND due IS NULL";
+    let query = "DELETE FROM revocable WHERE subject = ? AND marks_left = 0 AND due IS NULL
+        AND NOT (was_revoked AND subject LIKE 'code %')";
     write(books, query, [subject]).map(drop)
 }
 
@@ -106,7 +94,9 @@ pub async fn file(shop: Arc<Shop>) -> Result<(), Error> {
             }
             let filed = shop.with_books(move |shop, books| {
                 shop.changes.announce(&subject);
-                let query = "UPDATE revocable SET due = NULL WHERE subject = ? AND due = ?";
+                let query =
+                    "UPDATE revocable SET due = nullif(due, ?2), was_revoked = ?2 = 'revoked'
+                    WHERE subject = ?1";
                 write(books, query, [&subject, &text]).and_then(|_| forget_if_idle(books, &subject))
             });
             filed.await?;
@@ -126,8 +116,9 @@ pub async fn recall(shop: &Arc<Shop>) -> Result<(), Error> {
         let ended = shop.books.run(move |books| {
             for subject in revoked {
                 // A code may have been made again meanwhile.
-                let query = "SELECT 1 FROM revocable WHERE subject = ? AND due IS NULL";
-                let is_as_before = books.prepare_cached(query)?.exists([&subject])?;
+                let query =
+                    "UPDATE revocable SET was_revoked = 1 WHERE subject = ? AND due IS NULL";
+                let is_as_before = write(books, query, [&subject])? > 0;
                 let (query, id) = match subject.split_once(' ').filter(|_| is_as_before) {
                     Some(("code", id)) => ("DELETE FROM codes WHERE id = ?", id),
                     Some((_, id)) => (

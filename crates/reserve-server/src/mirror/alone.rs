@@ -59,18 +59,31 @@ pub(crate) struct SpareWriter {
     /// The newest record that needs no more copying.
     copied: u64,
     trouble: Option<String>,
+    /// The only file that it may write: the last that it has compared the folder with.
+    compared: Option<SpareLog>,
 }
 
 impl SpareWriter {
     pub fn new(folder: &Path) -> Self {
-        Self { folder: folder.into(), copied: 0, trouble: None }
+        Self { folder: folder.into(), copied: 0, trouble: None, compared: None }
+    }
+
+    /// Follows a backup to another place. Returns whether the log there has entries that the folder lacks.
+    pub fn follow_backup(&mut self, book: &Book) -> Result<bool> {
+        let spare = SpareLog::of(&self.folder);
+        let Some(spare) = spare.filter(|it| self.compared.as_ref() != Some(it)) else {
+            return Ok(false);
+        };
+        book.compare_with_spare(&spare)?;
+        (self.compared, self.copied) = (Some(spare), 0);
+        book.misses_entries()
     }
 
     /// Members of a mint that has closed for good must still be served, so a failure is only logged.
     pub fn note_commit(&mut self, book: &Book) {
         let newest = book.recorder.as_ref().filter(|it| it.spell.is_some()).map(|it| it.newest());
         let Some(newest) = newest.filter(|it| *it > self.copied) else { return };
-        let Some(spare) = SpareLog::of(&self.folder) else { return };
+        let Some(spare) = &self.compared else { return };
         let copied = spare.extend(Log(&book.tables.0), backup::last_record(&self.folder));
         let trouble = copied.err().map(|it| it.to_string());
         match &trouble {

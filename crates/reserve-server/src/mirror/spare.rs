@@ -25,6 +25,7 @@ use super::changes::Applier;
 const POINTER: &str = "spare-log-path";
 
 /// Where the spare log is. The file is made when the reserve first goes alone.
+#[derive(PartialEq, Eq)]
 pub struct SpareLog(pub PathBuf);
 
 impl SpareLog {
