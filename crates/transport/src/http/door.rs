@@ -188,6 +188,7 @@ impl Drop for Place {
             && let Some(&first) = line.waiting.keys().next()
             && let Some(next) = line.remove(first)
         {
+            // A place that is sent and never taken is dropped by its receiver, and so not under this lock.
             match next.place.send(Self { door: Some(door.clone()), given_at: now }) {
                 Ok(()) => line.places_taken += 1,
                 // Its caller has left.
@@ -202,7 +203,7 @@ mod tests {
     use std::net::IpAddr;
 
     use futures::{FutureExt, future::BoxFuture};
-    use tokio::time::advance;
+    use tokio::{task::coop::unconstrained, time::advance};
 
     use super::*;
 
@@ -221,8 +222,9 @@ mod tests {
         (door, place)
     }
 
+    /// Tokio would call them pending once a task has seen many.
     fn join(door: &Door, sources: impl Iterator<Item = usize>) -> Vec<Waiting> {
-        sources.map(|number| door.enter(Some(source(number))).boxed()).collect()
+        sources.map(|number| unconstrained(door.enter(Some(source(number)))).boxed()).collect()
     }
 
     /// Takes out those who have been turned away, and gives their indices.
