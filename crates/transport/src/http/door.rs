@@ -202,7 +202,7 @@ mod tests {
     use std::net::IpAddr;
 
     use futures::{FutureExt, future::BoxFuture};
-    use tokio::time::advance;
+    use tokio::{task::unconstrained, time::advance};
 
     use super::*;
 
@@ -221,8 +221,9 @@ mod tests {
         (door, place)
     }
 
+    /// Tokio would say that they still wait, once the test has had 128 answers without yielding.
     fn join(door: &Door, sources: impl Iterator<Item = usize>) -> Vec<Waiting> {
-        sources.map(|number| door.enter(Some(source(number))).boxed()).collect()
+        sources.map(|number| unconstrained(door.enter(Some(source(number)))).boxed()).collect()
     }
 
     /// Takes out those who have been turned away, and gives their indices.
@@ -255,7 +256,7 @@ mod tests {
         let (door, place) = shut(100);
         (1..=1_000).for_each(|number| _ = door.line.lock().owe(source(number), 1, Instant::now()));
         let mut flood = join(&door, 1..=1_000);
-        let member = door.enter(Some(source(0)));
+        let member = unconstrained(door.enter(Some(source(0))));
         for _ in 0..10 {
             advance(PATIENCE).await;
             flood.extend(join(&door, 1..=1_000));
