@@ -179,16 +179,23 @@ mod tests {
 
     use super::*;
 
+    /// Hashing to the curve has parts of 32 bytes, and a signature's claim has 107. The last spans blocks.
     #[test]
     fn messages_of_every_length_and_number_hash_as_the_library_has_it() {
+        [check::<0>, check::<1>, check::<13>, check::<32>, check::<107>, check::<257>]
+            .iter()
+            .for_each(|check| check());
+    }
+
+    fn check<const N: usize>() {
         let mut noise = blake3::Hasher::new().finalize_xof();
-        for (len, count) in (13..320).zip((0..35).cycle()) {
-            let (mut template, mut parts) = (vec![0; len], vec![[0; 13]; count]);
+        for (len, count) in (N..320).zip((0..35).cycle()).chain([(N, 1)]) {
+            let (mut template, mut parts) = (vec![0; len], vec![[0; N]; count]);
             noise.fill(&mut template);
             noise.fill(parts.as_flattened_mut());
-            for start in (0..=len - 13).step_by(8) {
+            for start in (0..=len - N).step_by(8) {
                 let whole =
-                    |it: &[u8; 13]| [&template[..start], it, &template[start + 13..]].concat();
+                    |it: &[u8; N]| [&template[..start], it, &template[start + N..]].concat();
                 let short = parts.iter().map(|it| <[u8; 32]>::from(Sha256::digest(whole(it))));
                 let long = parts.iter().map(|it| <[u8; 64]>::from(Sha512::digest(whole(it))));
                 assert!(short.eq(sha256_each(&template, start, &parts)), "{count} of {len} bytes");

@@ -17,7 +17,7 @@ fn restore(file: &Path, folder: &Path) -> io::Result<u64> {
 fn a_backup_under_load_has_the_key_and_every_earlier_answer_and_is_restored_as_a_copy() {
     let (cast, root) = (Cast::new(1), tempfile::tempdir().unwrap());
     let [folder, file, restored] = ["first", "backup", "second"].map(|it| root.path().join(it));
-    let mut length = 0;
+    let (mut length, mut answered) = (0, 20);
     run(&cast, &folder, async |reserve, _| {
         for number in 0..20 {
             reserve.transfer(cast.faucet(1, number)).await.unwrap();
@@ -28,11 +28,19 @@ fn a_backup_under_load_has_the_key_and_every_earlier_answer_and_is_restored_as_a
         });
         for number in (20..).take_while(|_| !backup.is_finished()) {
             reserve.transfer(cast.faucet(1, number)).await.unwrap();
+            answered += 1;
         }
         length = backup.await.unwrap().unwrap();
     });
     assert!(length >= 20);
-    // This reserve is alone, so it may have copied later answers there.
+    // This reserve is alone, so it has copied its later answers to the spare log.
+    let elsewhere = tempfile::tempdir().unwrap();
+    let whole = elsewhere.path().join("whole");
+    assert_eq!(restore(&file, &whole).unwrap(), answered);
+    confirm(&whole).unwrap();
+    run(&cast, &whole, async |reserve, _| {
+        assert_eq!(reserve.balance(cast.account()).await, Ok(Amount(answered)));
+    });
     _ = fs::remove_file(harbormint_reserve_server::SpareLog::of(&folder).unwrap().0);
     assert_eq!(fs::metadata(&file).unwrap().permissions().mode() & 0o777, 0o600);
     assert_eq!(fs::read_dir(root.path()).unwrap().count(), 2, "it has left a draft");

@@ -274,6 +274,7 @@ fn a_failed_download_is_repeated_without_a_new_order_and_no_sooner_than_the_auth
     let count = |path| calls.lock().unwrap().iter().filter(|it| *it == path).count();
     assert_eq!((count("/newOrder"), count("/finalize"), count("/certificate")), (1, 1, 3));
     let pauses = Vec::from_iter(pauses().iter().map(|it| humantime::parse_duration(it).unwrap()));
+    assert_eq!(pauses.len(), 3);
     assert_eq!(pauses[..2], [1, 2].map(Duration::from_secs));
     // The log has the whole seconds that were left of the hour when it was written.
     let (hour, since_asked) = (Duration::from_hours(1), began.elapsed() - pauses[0] - pauses[1]);
