@@ -97,6 +97,7 @@ class Alone(InTown):
         self.close_the_mint()
         self.assertIn("no spare log", self.credit_alone())
         self.go_back_after_it_is_mirrored()
+        self.assertIsNone(self.town.ada("account")["amount"], "the image has shown a balance")
         self.mint.kill("reserve")
         self.mint.start_reserve()
         with self.assertRaisesRegex(AssertionError, "this folder lacks"):
