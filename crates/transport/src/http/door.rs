@@ -203,7 +203,7 @@ mod tests {
     use std::net::IpAddr;
 
     use futures::{FutureExt, future::BoxFuture};
-    use tokio::{task::coop::unconstrained, time::advance};
+    use tokio::{task::unconstrained, time::advance};
 
     use super::*;
 
@@ -222,7 +222,7 @@ mod tests {
         (door, place)
     }
 
-    /// Tokio would call them pending once a task has seen many.
+    /// Tokio would say that they still wait, once the test has had 128 answers without yielding.
     fn join(door: &Door, sources: impl Iterator<Item = usize>) -> Vec<Waiting> {
         sources.map(|number| unconstrained(door.enter(Some(source(number)))).boxed()).collect()
     }
@@ -257,7 +257,7 @@ mod tests {
         let (door, place) = shut(100);
         (1..=1_000).for_each(|number| _ = door.line.lock().owe(source(number), 1, Instant::now()));
         let mut flood = join(&door, 1..=1_000);
-        let member = door.enter(Some(source(0)));
+        let member = unconstrained(door.enter(Some(source(0))));
         for _ in 0..10 {
             advance(PATIENCE).await;
             flood.extend(join(&door, 1..=1_000));
