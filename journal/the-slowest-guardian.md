@@ -1,7 +1,7 @@
 # Less work for the slowest guardian
 
 **Problem.** With one guardian dead and one lying, each of the other five verifies and signs every request. On separate machines, 0.5 took 389 µs for each one served, where the curve work alone can take 161.
-The aim was 0.7 of that time. **We missed it:** by the parts below, a guardian now takes 0.9 to 0.97 of it. This entry follows [fixed-costs](fixed-costs.md).
+The aim was 0.7 of that time. **We missed it:** the parts below promised 0.9 to 0.97 of it, and [on separate machines](runs/real-wallets.md#two-bad-guardians) it was 1.0. This entry follows [fixed-costs](fixed-costs.md).
 
 Figures are from a Zen 5 of 32 virtual cores with a load of 90 to 150, and no cycle counters. It could not serve 15,000 requests a second.
 A ratio is the median over 30 to 80 pairs of jobs, by the thread's CPU time, with the old and the new program in turn on one core. Code that had not changed gave 0.98 to 1.06.
@@ -32,7 +32,9 @@ Its slow cores take 1.6 times as long as the table above.
 | 1 + twice as many | 90 / 132 | 141 / 214 | 16 / 32 |
 | **1 + three times as many** | 116 / 156 | 136 / 209 | 20 / 37 |
 
-**What got worse.** A request waits for two jobs, so under such a load it takes 16 to 28 ms longer. At 1,500 a second the model shows no change, and with no job running the rule is the old one.
+**It lost, and is [a patch](patches/the-slowest-guardian-jobs.patch).** On separate machines it took jobs from 150 to 160 requests, and saved no time.
+
+**What got worse with it.** A request waits for two jobs, so under such a load it takes 16 to 28 ms longer. At 1,500 a second the model shows no change, and with no job running the rule is the old one.
 
 - *A full job of 4,096 notes* was built, and taken out. Slow cores reach the limit of 50 ms at about 200 requests, where they gain 2%. [Doubling had also served less](guardian-cpu.md#jobs) past the limit.
 - *The square of the busy part* fills jobs as soon, but doubles the first job of a guardian with two cores.

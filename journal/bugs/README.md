@@ -548,7 +548,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1248](bug-1248-lost-payout-of-fees.md): after a restart has lost a payout of fees, the audit says "NOT backed" for good. **Open.**
 - [1300](bug-1300-crowd-stops-a-gateway.md): a crowd brings a gateway to nothing.
 - [1301](bug-1301-questions-cap-a-gateway.md): a gateway serves at most 1,111 wallets a second.
-- [1302](bug-1302-collapse-outlasts-a-burst.md): gateways stay collapsed after a burst or a power cut.
+- [1302](bug-1302-collapse-outlasts-a-burst.md): gateways stay collapsed after a burst or a power cut. **Partly mended.**
 - [1303](bug-1303-full-mirror-stops-the-reserve.md): a full mirror stops transfers, deposits and redemptions. **Open.**
 - [1304](bug-1304-panic-in-quic.md): a panic in the parser of QUIC would stop a guardian. **Open.**
 - [1305](bug-1305-conversion-stops-at-a-rotten-batch.md): `recover convert` cannot accept the loss of a rotten batch. **Open.**
@@ -583,3 +583,4 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1452](bug-1452-late-holder-is-never-probed.md): guardians on backups did not fetch from a true folder that was found late.
 - [1460](bug-1460-import-builds-temporary-tables.md): an import took three times the CPU of release 0.5. **Partly mended.**
 - [1470](bug-1470-abort-of-an-ended-transaction.md): the web wallet aborted a transaction that the browser had ended.
+- [1480](bug-1480-full-link-collapses-a-gateway.md): a crowd that fills a gateway's link collapses it. **Open.**

@@ -1,6 +1,6 @@
 # Bug 1302: gateways stay collapsed after a burst or a power cut
 
-The benchmark `overload.toml` first showed it. Separate tests of `8c260d9b` repeated it at full size, and found its cause on one machine. No answer was wrong.
+**Partly mended.** The benchmark `overload.toml` first showed it. Separate tests of `8c260d9b` repeated it at full size, and found its cause on one machine. No answer was wrong.
 
 **How it shows.** Seven guardians and four gateways had 8 cores each. Each workload ran once.
 
@@ -21,6 +21,6 @@ The benchmark `overload.toml` first showed it. Separate tests of `8c260d9b` repe
 **The fix in the wallets.** Both keep one call under way, and thin out their repeats. [One request, one call](../one-request-one-call.md) has the rules and their cost. `a_wallet_does_not_multiply_its_calls_to_gateways_that_are_behind` shows it, and so does its twin in the web wallet's `http.test.ts`.
 
 **The fix in the gateway.** Calls wait at [the door](../one-door.md), which also counts the time for which a connection's socket has not been empty, and get "try later" after 200 ms. A connection may have as many cancelled calls as open ones.
-[The runs](../runs/real-wallets.md) have the workloads' results.
+In [the runs](../runs/real-wallets.md) the rate no longer fell after a burst or a power cut. But `long_overload.toml` still fails, on its waits, and `overload.toml` was not run.
 
 **The tests.** transport: `calls_that_were_given_up_do_not_break_the_others_on_their_connection`, which failed before, and `most_but_not_all_who_have_waited_too_long_elsewhere_are_turned_away`. Only the workloads show the whole collapse.

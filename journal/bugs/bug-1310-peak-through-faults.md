@@ -11,6 +11,8 @@
 
 With two guardians dead the ceiling was 6,200 to 13,700 a second, and with all seven up but no IFMA 3,300 to 7,400.
 
+[Later runs](../runs/real-wallets.md#two-bad-guardians) of the last workload, on other hosts, served 14,300 to 15,000 a second with either version.
+
 **The cause.** With two bad, each of the other five must verify and sign everything, so the slowest sets the rate. In the last run that one lost 32% of its time to its host, and was 9% idle. A guardian spent 340 µs on a request, where the curve work needs 161.
 
 **The tests** are those workloads. They need many machines, so CI runs none.

@@ -218,7 +218,6 @@ impl Fleet {
     ///
     /// A request waits for two jobs to fill and to run, one at its lane's author and one at the others.
     /// Small jobs shorten that, and large ones cost less for each request. So idle cores buy time.
-    /// That ends once a third of them are busy, since votes, links and the ledger need cores too.
     ///
     /// Cores only seem idle if other programs take them, which shows when our threads are preempted.
     pub fn job_notes(&self) -> usize {
@@ -231,7 +230,7 @@ impl Fleet {
         }
         let relied_on = self.workers.values().filter(|it| !it.status.is_on_trial);
         let cores: usize = relied_on.map(|it| it.status.cores).sum();
-        (JOB_NOTES_TARGET * (3 * self.open.len() + 1) / cores).clamp(JOB_NOTES_TARGET_IDLE, full)
+        (JOB_NOTES_TARGET * (self.open.len() + 1) / cores).clamp(JOB_NOTES_TARGET_IDLE, full)
     }
 
     /// How many of its own cores the guardian needs to keep the workers that it relies on busy.
@@ -341,7 +340,7 @@ mod tests {
     }
 
     #[test]
-    fn jobs_grow_until_a_third_of_the_cores_are_busy_or_they_take_too_long() {
+    fn jobs_grow_until_all_cores_are_busy_or_they_take_too_long() {
         let mut three = Three::new();
         let (sender, _jobs) = mpsc::unbounded_channel();
         three.0.join(WorkerId(3), Worker::new(Some("c".into()), 5.try_into().unwrap(), sender));
@@ -351,7 +350,7 @@ mod tests {
             notes
         });
         let full = JOB_NOTES_TARGET;
-        assert_eq!(sizes, [1, 4, 7, 8, 8, 8, 8, 8].map(|eighths| full / 8 * eighths));
+        assert_eq!(sizes, [1, 2, 3, 4, 5, 6, 7, 8].map(|eighths| full / 8 * eighths));
 
         for (times, notes) in [(1, full), (2, full / 2), (9, JOB_NOTES_TARGET_SLOW)] {
             (0..99).for_each(|_| three.0.measure(full, JOB_TIME_TARGET * times, Duration::ZERO));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// A job is full with this many notes, in and out, once a third of the cores are busy.
+/// A job is full with this many notes, in and out, when cores are busy.
 pub const JOB_NOTES_TARGET: usize = 2048;
 /// The more are idle, the fewer it takes, down to this many.
 pub const JOB_NOTES_TARGET_IDLE: usize = 256;
