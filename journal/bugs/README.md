@@ -546,7 +546,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1246](bug-1246-lies-of-an-ended-era.md): a cheat that stamps an ended era on its lies is not named. **Open.**
 - [1247](bug-1247-only-backups-cannot-restart.md): if only backups of the guardians are left, the guide's restart cannot begin.
 - [1248](bug-1248-lost-payout-of-fees.md): after a restart has lost a payout of fees, the audit says "NOT backed" for good. **Open.**
-- [1300](bug-1300-crowd-stops-a-gateway.md): a crowd brings a gateway to nothing.
+- [1300](bug-1300-crowd-stops-a-gateway.md): a crowd brings a gateway to nothing. **Partly mended.**
 - [1301](bug-1301-questions-cap-a-gateway.md): a gateway serves at most 1,111 wallets a second.
 - [1302](bug-1302-collapse-outlasts-a-burst.md): gateways stay collapsed after a burst or a power cut. **Partly mended.**
 - [1303](bug-1303-full-mirror-stops-the-reserve.md): a full mirror stops transfers, deposits and redemptions. **Open.**

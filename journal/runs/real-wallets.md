@@ -101,3 +101,50 @@ In `power_cut_at_peak.toml` the first answers came 5 and 7 s after the cuts, and
 ## A second look
 
 Does the last code still serve 5,000 real wallets at one gateway, and is its p99 with two bad guardians really worse than 0.5's? The same cluster, less two machines, is to answer that, with the new version first in each pair.
+
+We got quiet Zen 3 machines without IFMA, so the rates are scaled down and neither question is fully answered. The build is `069d911b`, and each ran once.
+
+| run | version | served a second | p50, ms | p99, ms | busiest guardian, µs | stolen, % | result |
+|---|---|---:|---:|---:|---:|---:|---|
+| two bad guardians, at 0.55 | new | 8,274 | 491 | 652 | 626 | 8 | passed |
+| the same | 0.5 | 8,273 | 464 | 594 | 616 | 4 | passed |
+| one gateway, at 0.6 | new | 3,006 | 514 | 605 | 748 | 11 | **failed** |
+
+So the new version was slower in this pair too, by 27 and 58 ms. One turn more before each flush may be a part of that.
+
+**The last run reported three wrong answers:** a proof of bad shares against guardian 3, who was honest in it. It began while the run before was ending, with the same seed and so the same keys, and there guardian 3 had lied.
+Three of the eight generators had the proof. Generators ask for proofs from their first moment, no guardian of this run logged one, and its gateway convicted nobody. So we take it for the earlier run's proof. We did not repeat the run.
+
+### A gateway of one core in a crowd
+
+A tunnel cannot carry ten times what 8 cores serve, so this gateway was stopped whenever it had used more than one. It followed a ramp to about 700 real wallets a second. The figures are from the generators' progress lines, and no answer was checked.
+
+| members a second | connections accepted a second | served a second | of 700 |
+|---:|---:|---:|---:|
+| 1,800 | 4,500 to 11,000 | 510 to 660 | about 80% |
+| 6,000 | 10,000 to 12,000, which filled the tunnel | 200 to 920 | about 60% |
+
+**That misses the 90% that we aimed at.** A member who is turned away comes back about six times in 30 s, and each refusal costs an accepted socket. Its `/metrics` could not be reached meanwhile, since it shares the port.
+
+## On one machine
+
+These compare `8c260d9b` with `c52bee4b`, once each, on 32 quiet cores without IFMA.
+
+| workload | 0.5 | new |
+|---|---|---|
+| `vanished_gateway.toml`, p99 | passed, 1,230 ms | passed, 1,128 ms |
+| `floods.toml`, p99 | not run | passed, 643 ms |
+| `thin_links.toml` | **failed:** 24% of the burst served, whose p99 was 3.2 s | **failed:** 30% served, whose p99 was 2.8 s where 2 are allowed |
+| one gateway of 8 cores, real wallets in a ramp to 5,600 | | all served, with a p99 of 778 ms, at 1,256 µs each |
+| the same, 5,000 from idle | served 132, and then none | **failed:** it fell from 3,400 to 575. With seven guardians 80 ms away, it fell to 700. |
+| one gateway of one core, which served 1,248 at most, at three and ten times that | | **failed:** about 600, and next to none |
+
+The one generator ran out of open files in the runs that fell, so they do not tell the gateway's failure from its own.
+
+`lab/blackbox/books_speed.py` ran three times on each, but not in turn. An import of 25,000 credits took 5.4 s against 3.5. Deposits, payouts and a shop's sales were the same within 4%, and a shop's payout took 116 ms against 104.
+
+## What stands in the way
+
+- **Of 15,000 real wallets:** packets. Four of these machines' links do not carry them, and nothing but the door tells wallets to hold back.
+- **Of 90% in a crowd:** the repeats of those who are turned away.
+- **Of a guardian's time:** signing, which is half of it.
