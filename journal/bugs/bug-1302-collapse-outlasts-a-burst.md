@@ -23,4 +23,7 @@
 **The fix in the gateway.** Calls wait at [the door](../one-door.md), which also counts the time for which a connection's socket has not been empty, and get "try later" after 200 ms. A connection may have as many cancelled calls as open ones.
 In [the runs](../runs/real-wallets.md) the rate no longer fell after a burst or a power cut. But `long_overload.toml` still fails, on its waits, and `overload.toml` was not run.
 
+**Starved gateways still recover slowly.** Four of a fifth of a core each, with shared connections, got 1,800 a second after a burst of 7,000. In one run on a busy machine the backlog was gone after 90 s.
+In another, of `069d911b`, they fell to 262 a second, and served 909 from 70 to 90 s after the burst, with 45,000 members waiting. Their time goes into refusing calls that have queued in the connections.
+
 **The tests.** transport: `calls_that_were_given_up_do_not_break_the_others_on_their_connection`, which failed before, and `most_but_not_all_who_have_waited_too_long_elsewhere_are_turned_away`. Only the workloads show the whole collapse.
