@@ -57,7 +57,7 @@ def read_change(r: Reader) -> bytes:
 
 async def link(s: Stage, port: int, ids: list[bytes]) -> list[bytes]:
     """The changes of any link after `ids`. It is verified, and its id is added."""
-    status, page, _ = await http(port, f"/amendments/{len(ids)}")
+    status, page, _ = await http(port, f"/amendments/{s.mint.links + len(ids)}")
     if status != 200:
         return []
     r = Reader(page)
@@ -76,7 +76,7 @@ async def link(s: Stage, port: int, ids: list[bytes]) -> list[bytes]:
 
 async def chain(s: Stage, port: int) -> list[str]:
     """The ids of the amendments that this server shows."""
-    ids = [s.mint.id]
+    ids = [s.mint.last_link]
     while await link(s, port, ids):
         pass
     return [id.hex() for id in ids[1:]]

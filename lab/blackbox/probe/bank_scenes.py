@@ -338,7 +338,7 @@ async def reserve_loses_its_key(s: Stage) -> None:
     s.rig.flags["reserve"] = {"--take-over": True}
     s.rig.start("reserve")
     await approve(s, s.some(T), "replace-reserve", f"{key.strip()},http://{local(RESERVE)}")
-    await approve(s, s.some(T), "restart", "0")
+    await approve(s, s.some(T), "restart", 0)
     s.ok(105, "the mint opens with a new reserve", not await s.rig.unready())
     await adopt(s)
     await member("redeem", 9_000, "--to", address)

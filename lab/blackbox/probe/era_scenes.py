@@ -39,7 +39,7 @@ async def nobody_is_framed(s: Stage, made: Any, receipt: bytes, before: list[byt
     note = made[0].notes[0]
     after = [await reading(s, g, note) for g in EVERYONE]
     for _, by in after:
-        s.ok(60, "a head after a restart is stamped", by.head[:12] == STAMP + u32(1), by.head)
+        s.ok(60, "a head after a restart is stamped", by.head[:12] == STAMP + u32(s.mint.era + 1), by.head)
     rule = "what was true in one era convicts nobody in another"
     s.ok(29, rule, not await holds(s, b"\2" + after[0][0] + made[1] + receipt), "false absence")
     s.ok(29, rule, not await holds(s, b"\3" + after[0][0] + vec(before[1:4])), "outvoted later")
@@ -48,7 +48,7 @@ async def nobody_is_framed(s: Stage, made: Any, receipt: bytes, before: list[byt
 
     # The control: the same lie, signed under a head of the receipt's era, does convict.
     said, by = Reader(after[0][0]).statement().raw, Reader(before[0]).attested()[1]
-    signature = s.rig.keys[0].sign(H("bulletin", s.mint.id, by.header, H("leaf", said)))
+    signature = s.rig.keys[0].sign(H("bulletin", s.mint.domain, by.header, H("leaf", said)))
     lie = said + by.header + vec([]) + signature
     s.ok(29, "a lie within one era is proved", await holds(s, b"\2" + lie + made[1] + receipt))
 

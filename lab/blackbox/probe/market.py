@@ -63,7 +63,7 @@ class Chain:
     """The keysets, as the verified links have them."""
 
     def __init__(self, s: Stage) -> None:
-        self.s, self.ids = s, [s.mint.id]
+        self.s, self.ids = s, [s.mint.last_link]
         self.active = Keyset(s.mint.keyset, s.mint.fee, [it[N] for it in s.mint.keys], True)
         self.keysets, self.last_awaited = [self.active], self.active
         s.background(self.follow())

@@ -44,7 +44,7 @@ async def false_ballots(s: Stage) -> None:
     """Ballots that are forged, misnumbered or beyond the limits, and other bad calls."""
 
     def ballot(g: int, signer: int, changes: list[bytes]) -> bytes:
-        amendment = s.mint.id + vec(changes)
+        amendment = s.mint.last_link + vec(changes)
         digest = H("ballot", s.mint.id, u64(1), opt(H("amendment", amendment)))
         return bytes(u8(g) + u64(1) + opt(amendment) + s.rig.keys[signer].sign(digest))
 
@@ -68,5 +68,6 @@ async def false_ballots(s: Stage) -> None:
     s.ok(60, "a ballot written from the documents is taken", status == 200, status)
     await s.serves(26, "members are served after bad ballots")
     for port in [*GATEWAYS, *(s.ports[g] + 2 for g in EVERYONE)]:
-        s.ok(26, "one ballot amends nothing", (await http(port, "/amendments/1"))[0] == 404, port)
+        status, _, _ = await http(port, f"/amendments/{s.mint.links + 1}")
+        s.ok(26, "one ballot amends nothing", status == 404, port)
     s.nothing_exited(26, "bad ballots")

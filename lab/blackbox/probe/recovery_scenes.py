@@ -44,6 +44,8 @@ async def load(s):
 
 
 async def recover(s, g, *words):
+    """Scenes count eras from the one that they begin in."""
+    words = [it + s.mint.era if isinstance(it, int) else it for it in words]
     return await s.run_command("recover", *words, "--keys", f"{s.rig.homes[g]}/guardian.keys")
 
 

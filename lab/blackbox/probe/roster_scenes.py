@@ -125,7 +125,7 @@ async def replacement_amid_kills(s: Stage) -> None:
 async def rotations_over(s: Stage, g: int) -> int:
     """How many links retire a keyset. That change stands alone, after the id and the count."""
     count = 0
-    for number in itertools.count(1):
+    for number in itertools.count(s.mint.links + 1):
         status, link, _ = await http(s.ports[g] + 2, f"/amendments/{number}")
         if status != 200:
             break

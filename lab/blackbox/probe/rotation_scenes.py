@@ -260,7 +260,7 @@ async def new_gateway_at_a_start(s: Stage) -> None:
     async def shows_the_keys(g: int) -> None:
         codes = set()
         while 200 not in codes:
-            codes.add((await http(s.ports[g] + 2, "/amendments/2"))[0])
+            codes.add((await http(s.ports[g] + 2, f"/amendments/{s.mint.links + 2}"))[0])
             await sleep(0.005)
         s.ok(26, "no guardian that starts denies an amendment", 404 not in codes, g)
 
