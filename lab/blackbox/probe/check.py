@@ -22,7 +22,6 @@ from wire import (
     F,
     H,
     Log,
-    Mint,
     N,
     Reader,
     Statement,
@@ -49,10 +48,10 @@ class Facts:
         for path in sorted(glob.glob(f"{folder}/*.record")):
             for kind, *rest in Log.read(path):
                 self.events[kind].append(rest)
-        file, self.bad = self.events["setup"][0]
+        _, self.bad, mint = self.events["setup"][0]
         # Then there was no final audit, and some outcomes are unknown.
         self.halted = bool(self.events["halted"])
-        mint = self.mint = Mint(file)
+        self.mint = mint
         self.lies = {raw for _, raw in self.events["lie"]}
         self.requests, self.seeds, self.invalid, ids = {}, {}, {}, {}
         for raw, seeds, bad in self.events.pop("request"):
@@ -207,7 +206,7 @@ def judge(x, curves=10**9):
     position = {id: min(p)[0] for id, p in places.items() if id in x.seeds}
     order = sorted(position, key=position.get)
     spender, filed, at, born = {}, {}, {}, {}
-    held = outstanding = deposited = redeemed = 0
+    held, outstanding, deposited, redeemed = 0, 0, mint.redeemed, mint.redeemed
     transfers = {id: t for id, t, _ in x.journal if t}
     for id in order:
         r, p = x.requests[id], position[id]
@@ -272,7 +271,7 @@ def judge(x, curves=10**9):
         held,
     )
     # What a report may say of the payouts, since the last acknowledgements may be on their way.
-    settled, unpaid, stages = bytes(32), redeemed, set()
+    settled, unpaid, stages = mint.settled, redeemed - mint.redeemed, set()
     for id in (id for id in order if x.requests[id].payout):
         account, amount = x.requests[id].payout
         place, payout = id + u64(position[id]), account + u64(amount)
@@ -289,7 +288,7 @@ def judge(x, curves=10**9):
                 for n in (deposited, redeemed, held, outstanding)
             )
             and raw[72:80] == u64(0)
-            and raw[80:88] == u64(sum(bool(x.requests[id].deposit) for id in order))
+            and raw[80:88] == u64(mint.credits + sum(bool(x.requests[id].deposit) for id in order))
             and raw[88:-73] in stages
             and raw[-65] == 0
             and signed(mint.ids[g], H("report", mint.id, nonce, raw[:-64]), raw[-64:]),
@@ -420,7 +419,7 @@ def judge(x, curves=10**9):
     heads = {}
     for p, head in sorted(x.heads):
         ok(9, "a position has one head", heads.setdefault(p, head) == head, p)
-    head, unpaid, acks = H("genesis", mint.id), [], max(heads, default=0) - len(order)
+    head, unpaid, acks = mint.head, [], max(heads, default=0) - mint.position - len(order)
     whole(
         5,
         "the last position counts each acceptance and each payout",
@@ -428,14 +427,14 @@ def judge(x, curves=10**9):
         acks,
         len(owed),
     )
-    for p in range(1, 0 if x.halted else max(heads, default=0) + 1):
+    for p in range(mint.position + 1, 0 if x.halted else max(heads, default=0) + 1):
         if p in at:
             head, unpaid = (
-                H("head", head, b"\0", at[p]),
+                mint.next_head(head, b"\0" + at[p]),
                 unpaid + [at[p]] * bool(x.requests[at[p]].payout),
             )
         else:  # a gap in the order acknowledges the oldest payout
-            head, unpaid = H("head", head, b"\1", *unpaid[:1]), unpaid[1:]
+            head, unpaid = mint.next_head(head, b"".join([b"\1", *unpaid[:1]])), unpaid[1:]
         if p in heads:
             ok(5, "a signed head is the hash of the receipted order", head == heads[p], p)
             head = heads[p]

@@ -17,17 +17,20 @@ from typing import Any
 
 from amendment_scenes import amend
 from bank_scenes import adopt
+from era_scenes import reading
 from recovery_scenes import approve
 from request_scenes import decode
 from rig import GATEWAYS, RESERVE, Rig, local
 from stage import EVERYONE, Stage
 from verdict import Verdict
 from wallet_scenes import Wallet, joined
-from wire import H, Key, N, Reader, T, get_json, http, idle, now, u32
+from wire import H, Key, N, Note, Reader, T, get_json, http, idle, now, u32
 
 FIRST_HOST = "127.0.0.2"
 ANNOUNCE, RETIRE = 6, 8
 SAVINGS = 6_000
+# The parts that are about a ceremony, or the start that follows it.
+NEED_A_NEW_MINT = {"first_start_empty", "power_cut_after_setup", "power_cut_in_setup"}
 INHERITED = ("file", "mint", "homes", "ports", "keys", "invite", "join_numbers", "is_old")
 
 
@@ -38,8 +41,9 @@ async def forward(rig: Rig, port: int) -> asyncio.Server:
             await sink.drain()
 
     async def accept(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        moved = port == RESERVE and rig.flags.get("reserve", {}).get("--listen")
         try:
-            far_reader, far_writer = await asyncio.open_connection("127.0.0.1", port)
+            far_reader, far_writer = await asyncio.open_connection(*(moved or local(port)).split(":"))
         except OSError:
             return writer.close()
         await rig.both_ways(
@@ -194,6 +198,18 @@ class Years:
 
         await self.wait("every payout was made", is_paid)
 
+    async def note_the_books(self) -> None:
+        """The checker of a group's record goes on from these."""
+        mint, nonce = self.mint, os.urandom(32).hex()
+        r = Reader((await http(self.rig.ports[0] + 2, f"/report/{nonce}"))[1])
+        mint.position, _, mint.redeemed, _, mint.credits = map(r.int, (8, 16, 16, 40, 8))
+        mint.settled = r.take(32)
+        _, by = await reading(self.s, 0, Note(0, bytes(32), b"", b""))
+        assert by.position == mint.position, "the ledger is not at rest"
+        mint.head = by.head
+        mint.epoch = (await get_json(self.rig.ports[0] + 2, "/status"))["epoch"]
+        mint.journal_length = (await get_json(RESERVE, "/journal?after=0"))["statement"]["length"]
+
     def renumber(self, fee: int) -> None:
         """Gives the rig and the members the mint as it is now. It ends with a rotation."""
         rig, mint = self.rig, self.mint
@@ -201,6 +217,7 @@ class Years:
         for table in (rig.homes, rig.ports, rig.keys, rig.join_numbers, self.names):
             table[:N] = [table[g] for g in seats]
         mint.ids = [it.public for it in rig.keys]
+        mint.joined = [g for g in EVERYONE if self.names[g].startswith("newcomer")]
         mint.guardians = [
             {"name": name, "peer_address": local(port)}
             for name, port in zip(self.names, rig.ports, strict=False)
@@ -233,8 +250,10 @@ async def age(rig: Rig, fee: int, epochs: dict[str, int]) -> None:
     await years.rotate(fee)
     code, said = await s.run_command("audit", rig.invite)
     assert code == 0 and ok.passed() and not rig.exits, (said, ok.broken, rig.exits)
-    rig.invite = rig.command("setup", "invite", f"--gateway=http://{local(GATEWAYS[0])}").split()[-1]
+    _, said = await s.run_command("setup", "invite", f"--gateway=http://{local(GATEWAYS[0])}")
+    rig.invite = said.strip()
     years.renumber(fee)
+    await years.note_the_books()
     for server in first_urls:
         server.close()
     print(f"   aged in {now() - began:.0f} s", flush=True)
@@ -255,6 +274,13 @@ async def make(rig: Rig, folder: Path, seed: int, fee: int, epochs: dict[str, in
     (folder / "rig").write_bytes(pickle.dumps({it: getattr(first, it) for it in INHERITED}))
 
 
+def confirm_the_copy(rig: Rig) -> None:
+    rig.command("reserve", "confirm", "--data=reserve")
+    for g in EVERYONE:
+        options = [f"--keys={rig.homes[g]}/guardian.keys", f"--data={rig.data(g)}"]
+        rig.command("guardian", "--confirm-copy", f"--run={rig.run_folder(g)}", *options)
+
+
 async def take_copy(rig: Rig, seed: int, fee: int, epochs: dict[str, int]) -> None:
     """In place of `Rig.found`. The first part of a run that needs these terms ages the mint."""
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
@@ -267,11 +293,8 @@ async def take_copy(rig: Rig, seed: int, fee: int, epochs: dict[str, int]) -> No
     assert (original / "rig").exists(), f"the mint in {name} did not age"
     vars(rig).update(pickle.loads((original / "rig").read_bytes()))
     rig.homes, rig.bad_key = [f"{rig.folder}/{it}" for it in rig.homes], rig.keys[rig.bad]
-    others = shutil.ignore_patterns("rig", "?.log", "gateway?.log", "reserve.log", "wallet-*")
+    others = shutil.ignore_patterns("rig", "*.log", "*.record", "wallet-*", "damaged-*")
     shutil.copytree(original, rig.folder, ignore=others, dirs_exist_ok=True)
-    rig.command("reserve", "confirm", "--data=reserve")
-    for g in EVERYONE:
-        options = [f"--keys={rig.homes[g]}/guardian.keys", f"--data={rig.data(g)}"]
-        rig.command("guardian", "--confirm-copy", f"--run={rig.run_folder(g)}", *options)
+    rig.before_opening = lambda: confirm_the_copy(rig)
     # The guides say to keep one old URL alive.
     await forward(rig, RESERVE)

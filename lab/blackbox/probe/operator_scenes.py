@@ -29,7 +29,7 @@ async def move_by_amendment(s: Stage, g: int) -> None:
 @scene(epochs=TINY, before=share_one_file)
 async def second_move_while_closed(s: Stage) -> None:
     """Two guardians are down, and one that an amendment has moved loses its address again."""
-    g, *down = s.some(3)
+    g, *down = s.some(3, but=s.mint.joined)
     await move_by_amendment(s, g)
     s.rig.kill(*EVERYONE, *GATEWAY_NAMES)
     s.ports[g] += 3
