@@ -39,7 +39,12 @@ async def nobody_is_framed(s: Stage, made: Any, receipt: bytes, before: list[byt
     note = made[0].notes[0]
     after = [await reading(s, g, note) for g in EVERYONE]
     for _, by in after:
-        s.ok(60, "a head after a restart is stamped", by.head[:12] == STAMP + u32(s.mint.era + 1), by.head)
+        s.ok(
+            60,
+            "a head after a restart is stamped",
+            by.head[:12] == STAMP + u32(s.mint.era + 1),
+            by.head,
+        )
     rule = "what was true in one era convicts nobody in another"
     s.ok(29, rule, not await holds(s, b"\2" + after[0][0] + made[1] + receipt), "false absence")
     s.ok(29, rule, not await holds(s, b"\3" + after[0][0] + vec(before[1:4])), "outvoted later")

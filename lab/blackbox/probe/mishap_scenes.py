@@ -131,7 +131,9 @@ async def audit_of_a_theft(s):
             [
                 h
                 + vec([])
-                + s.rig.keys[h[0]].sign(H("bulletin", s.mint.domain, h, root([u8(ACCEPTED) + fact])))
+                + s.rig.keys[h[0]].sign(
+                    H("bulletin", s.mint.domain, h, root([u8(ACCEPTED) + fact]))
+                )
                 for h in headers
             ]
         )

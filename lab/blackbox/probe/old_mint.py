@@ -8,7 +8,6 @@ import asyncio
 import fcntl
 import os
 import pickle
-import re
 import shutil
 import subprocess
 from collections.abc import Awaitable, Callable
@@ -43,7 +42,9 @@ async def forward(rig: Rig, port: int) -> asyncio.Server:
     async def accept(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         moved = port == RESERVE and rig.flags.get("reserve", {}).get("--listen")
         try:
-            far_reader, far_writer = await asyncio.open_connection(*(moved or local(port)).split(":"))
+            far_reader, far_writer = await asyncio.open_connection(
+                *(moved or local(port)).split(":")
+            )
         except OSError:
             return writer.close()
         await rig.both_ways(
@@ -86,11 +87,9 @@ class Years:
 
     async def enact(self, *options: object, until: int | None = None) -> None:
         """t operators amend the mint. Waits for the next link, or the next of the kind `until`."""
-        before, (first, *others) = await self.count(until), self.s.random.sample(self.seated, T)
-        _, said = await amend(self.s, first, "propose", *options)
-        id = re.findall(r"amend approve (\w+)", said)
-        assert id, said
-        for code, said in await asyncio.gather(*(amend(self.s, g, "approve", id[-1]) for g in others)):
+        before, operators = await self.count(until), self.s.random.sample(self.seated, T)
+        proposals = (amend(self.s, g, "propose", *options) for g in operators)
+        for code, said in await asyncio.gather(*proposals):
             assert code == 0, said
 
         async def has_come() -> bool:
@@ -148,7 +147,9 @@ class Years:
     async def move_everything(self) -> None:
         old, self.rig.host = self.rig.host, "127.0.0.1"
         for g in self.seated:
-            await self.enact("--move-guardian", self.names[g], "--address", local(self.rig.ports[g]))
+            await self.enact(
+                "--move-guardian", self.names[g], "--address", local(self.rig.ports[g])
+            )
         await self.enact(
             f"--reserve-url=http://{local(RESERVE)}",
             f"--add-gateway=http://{local(GATEWAYS[0])}",
@@ -283,7 +284,7 @@ def confirm_the_copy(rig: Rig) -> None:
 
 async def take_copy(rig: Rig, seed: int, fee: int, epochs: dict[str, int]) -> None:
     """In place of `Rig.found`. The first part of a run that needs these terms ages the mint."""
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    subprocess.run("PATH=$PATH:/usr/sbin:/sbin ip link set lo up", shell=True, check=True)
     name = "-".join(map(str, ["old-mint", fee, *epochs.values(), *rig.terms[1::2]]))
     original = Path(rig.folder).with_name(name)
     with open(f"{original}.lock", "w") as lock:

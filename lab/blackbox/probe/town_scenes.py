@@ -191,7 +191,7 @@ async def market_day(s: Stage) -> None:
     for w in MEMBERS:
         await market.go_back(w, None)
         for line in await market.read_history(w):
-            if line["kind"] == "lock":
+            if line["kind"] == "lock" and line["status"] == "unclaimed":
                 market.locked.add((await market.surely(w, "token", line["number"]))["token"])
     await judge_words(s, market)
     await judge_money(s, market)
