@@ -23,23 +23,37 @@ from rig import GATEWAYS, RESERVE, Rig, local
 from stage import EVERYONE, Stage
 from verdict import Verdict
 from wallet_scenes import Wallet, joined
-from wire import H, Key, N, Note, Reader, T, get_json, http, idle, now, u32
+from wire import H, Key, N, Note, Reader, T, get_json, http, idle, now, u32, vec
 
 FIRST_HOST = "127.0.0.2"
 ANNOUNCE, RETIRE = 6, 8
 SAVINGS = 6_000
 # The parts that are about a ceremony, or the start that follows it.
 NEED_A_NEW_MINT = {"first_start_empty", "power_cut_after_setup", "power_cut_in_setup"}
-INHERITED = ("file", "mint", "homes", "ports", "keys", "invite", "join_numbers", "is_old")
+INHERITED = (
+    "file",
+    "mint",
+    "homes",
+    "ports",
+    "keys",
+    "invite",
+    "join_numbers",
+    "is_old",
+    "killed_founders",
+)
 
 
-async def forward(rig: Rig, port: int) -> asyncio.Server:
+async def forward(
+    rig: Rig, port: int, is_open: Callable[[], bool] = lambda: True
+) -> asyncio.Server:
     async def pump(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
         while chunk := await source.read(1 << 18):
             sink.write(chunk)
             await sink.drain()
 
     async def accept(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        if not is_open():
+            return writer.close()
         moved = port == RESERVE and rig.flags.get("reserve", {}).get("--listen")
         try:
             far_reader, far_writer = await asyncio.open_connection(
@@ -253,6 +267,8 @@ async def age(rig: Rig, fee: int, epochs: dict[str, int]) -> None:
     assert code == 0 and ok.passed() and not rig.exits, (said, ok.broken, rig.exits)
     _, said = await s.run_command("setup", "invite", f"--gateway=http://{local(GATEWAYS[0])}")
     rig.invite = said.strip()
+    # `proof verify` and `proof show` look for this beside their files.
+    Path(rig.folder, "amendments").write_bytes(vec(years.links))
     years.renumber(fee)
     await years.note_the_books()
     for server in first_urls:
@@ -297,5 +313,7 @@ async def take_copy(rig: Rig, seed: int, fee: int, epochs: dict[str, int]) -> No
     others = shutil.ignore_patterns("rig", "*.log", "*.record", "wallet-*", "damaged-*")
     shutil.copytree(original, rig.folder, ignore=others, dirs_exist_ok=True)
     rig.before_opening = lambda: confirm_the_copy(rig)
-    # The guides say to keep one old URL alive.
+    # The guides say to keep one old URL alive. That is the reserve's, or else the guardians'.
     await forward(rig, RESERVE)
+    for port in rig.ports[:N]:
+        await forward(rig, port + 2, lambda: "reserve" not in rig.running)
