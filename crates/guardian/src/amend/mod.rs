@@ -223,7 +223,12 @@ pub(crate) async fn remind_reserve<E: Runtime>(
     loop {
         let amendments = ledger.until(|it| !it.chain.0.is_empty()).await;
         let length = amendments.chain.0.len();
-        let knows_all = show_links(&amender, &reserve, &amendments.chain).await == Some(true);
+        // A reserve that has yet to hear of a restart will drop the links after it when it does.
+        let minutes = ask_reserve(&amender.context, reserve.minutes()).await;
+        let is_in_our_era =
+            minutes.is_ok_and(|it| it.eras.current() == amender.seat.eras.current());
+        let shown = show_links(&amender, &reserve, &amendments.chain).await;
+        let knows_all = is_in_our_era && shown == Some(true);
         let gap = if knows_all { RESERVE_REMINDER_INTERVAL } else { RESERVE_RETRY_INTERVAL };
         select! {
             _ = ledger.until(|it| it.chain.0.len() > length) => {},

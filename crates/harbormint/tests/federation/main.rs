@@ -48,6 +48,7 @@ mod relay;
 mod reserve_confirmed;
 mod reserve_copies;
 mod reserve_files;
+mod reserve_links;
 mod reserve_lost;
 mod reserve_restored;
 mod restart;

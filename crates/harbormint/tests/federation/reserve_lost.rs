@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Starts a reserve with a new key at `address`. Returns what operators name it by.
-fn lose_the_key(local: &mut Local, shell: &Shell, address: &str) -> String {
+pub fn lose_the_key(local: &mut Local, shell: &Shell, address: &str) -> String {
     let data = local.layout().data(Node::Reserve);
     local.kill(Node::Reserve).unwrap();
     fs::remove_dir_all(&data).unwrap();
