@@ -10,11 +10,13 @@ use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_utils::ordered::Set;
 use harbormint_guardian::{Error, Monitor, Runtime, Setup};
 use harbormint_ordering::{Timing, vote_domain};
-use harbormint_protocol::{Federation, GuardianId, GuardianKeys, Header, Query, Request, hash};
+use harbormint_protocol::{
+    Eras, Federation, GuardianId, GuardianKeys, Header, Query, Request, hash,
+};
 use harbormint_transport::keys::{self, PeerKey};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, watch};
 
 use super::{Channel, Letter, lane::Lanes, limits::LETTERS_MAX};
 use crate::attackers::{Attack, Orders, Switches};
@@ -43,6 +45,7 @@ pub struct Cheat {
     attack: Attack,
     switches: Switches,
     monitor: Monitor,
+    eras: watch::Receiver<Eras>,
     clock: Box<dyn Fn() -> SystemTime + Send>,
     informants: Vec<mpsc::Sender<Query>>,
 }
@@ -148,6 +151,7 @@ impl Cheat {
             attack: Attack::ALL[0],
             switches,
             monitor: setup.controls.monitor().clone(),
+            eras: setup.controls.eras.subscribe(),
             clock: Box::new(move || context.current()),
             informants,
         })
@@ -163,6 +167,17 @@ impl Cheat {
 
     pub(super) fn note_leader(&mut self) {
         self.is_leading = self.monitor.status().leader == Some(self.me);
+    }
+
+    /// Votes count only in their era, which the guardian inside makes known once it runs.
+    pub(super) fn note_era(&mut self) {
+        if self.eras.has_changed().unwrap_or(false) {
+            let namespace = self.eras.borrow_and_update().current().namespace(self.federation.id());
+            let (roster, signer) =
+                (Set::from_iter_dedup(self.roster.clone()), keys::signer(&self.keys.identity));
+            let scheme = Scheme::signer(&vote_domain(&namespace), roster, signer);
+            self.scheme = scheme.expect("it was on this roster at its start");
+        }
     }
 
     fn dice(&self, purpose: &str, key: impl BorshSerialize) -> u64 {

@@ -127,6 +127,7 @@ async fn deliver(
     let (posted, roster) = gang.with(|cheat| (cheat.posted.clone(), cheat.roster.clone()));
     for ticks in 0u64.. {
         gang.with(Cheat::note_leader);
+        gang.with(Cheat::note_era);
         gang.each(|attacker, cheat| attacker.tick(cheat));
         if ticks.is_multiple_of(MEND_TICKS) {
             gang.with(Cheat::mend_lane);
