@@ -276,7 +276,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [472](bug-472-web-sends-use-up-the-change.md): at a mint with a fee, the web wallet's sends used up its change.
 - [475](bug-475-backup-that-lacks-only-rows.md): the reserve missed a backup that lacked only rows.
 - [476](bug-476-moved-reserve-not-backed.md): the audit called a mint "NOT backed" whose reserve was moved whole.
-- [477](bug-477-old-tools-at-upgraded-servers.md): the last release's `recover` and `status` fail without naming the cause. **Partly mended.**
+- [477](bug-477-old-tools-at-upgraded-servers.md): the last release's `recover` and `status` fail without naming the cause.
 - [478](bug-478-status-through-a-tunnel.md): `status` through a tunnel needs a password, and no document said so.
 - [500](bug-500-slow-reserve-never-waited-for.md): a slow reserve was never waited for again.
 - [501](bug-501-move-misses-a-moved-reserve.md): `setup move` could not ask a reserve that had moved.
@@ -584,3 +584,5 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1460](bug-1460-import-builds-temporary-tables.md): an import took three times the CPU of release 0.5. **Partly mended.**
 - [1470](bug-1470-abort-of-an-ended-transaction.md): the web wallet aborted a transaction that the browser had ended.
 - [1480](bug-1480-full-link-collapses-a-gateway.md): a crowd that fills a gateway's link collapses it. **Open.**
+- [1481](bug-1481-slower-tail-with-two-bad.md): with two bad guardians, the slowest requests take longer than in release 0.5. **Open.**
+- [1482](bug-1482-thin-links-answer-late.md): a burst on thin links is answered too late. **Open.**

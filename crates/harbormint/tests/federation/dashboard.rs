@@ -148,19 +148,6 @@ fn with_no_password_set_a_proxy_is_refused_and_the_operators_link_gets_in() {
     });
 }
 
-/// `status` of `c2d3a44` makes this call, and has a fixed text for each of two refusals.
-#[test]
-fn the_last_releases_status_is_not_misled_by_a_guardian_with_no_password_set() {
-    with_federation(4, async |local, _| {
-        let client = reqwest::Client::builder().no_proxy().build().unwrap();
-        let answer = client.get(local.url(guardian(0)) + OVERVIEW_PATH).send().await.unwrap();
-        harbormint_known_bug::fails(477, "asks for a password file", || {
-            assert_ne!(answer.status(), 401, "it asks for a password file");
-            assert_ne!(answer.status(), 403, "it says to ask at localhost");
-        });
-    });
-}
-
 #[test]
 fn a_link_holds_any_password_and_no_error_shows_it() {
     let folder = Folder::new();

@@ -81,12 +81,3 @@ fn an_inventory_grows_only_by_what_an_earlier_release_could_not_say() {
     assert!(decode::<(Inventory, Signature)>(&plain).is_ok());
     assert_eq!(inventory(Provenance::Copy).len(), plain.len() + 1);
 }
-
-/// `c2d3a44` reads an inventory and its signature, and nothing more.
-#[test]
-fn the_last_releases_recover_reads_the_inventory_of_an_emptied_folder() {
-    let bytes = inventory(Provenance::Blank);
-    harbormint_known_bug::fails(477, "it takes that for no answer", || {
-        assert!(decode::<(Inventory, Signature)>(&bytes).is_ok(), "it takes that for no answer");
-    });
-}
