@@ -7,3 +7,5 @@
 **The cause** is unknown. The hosts took 15 to 29% of the worst guardian's time in these runs, so chance is not ruled out.
 
 **The test** is that workload, which CI does not run.
+
+**The question for separate machines.** Is the new code slower than 0.5 at all, once the order of the runs and the hosts are allowed for? Seven guardians, four gateways and four generators of 8 cores are to run four pairs, in the order ABBA, at a rate that leaves the guardians a quarter of their time.
