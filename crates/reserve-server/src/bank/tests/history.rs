@@ -241,10 +241,12 @@ impl Bank {
     }
 }
 
-fn play(seed: u64) {
+const MEMBERS: [Account; 3] = [Account([1; 32]), Account([2; 32]), Account([3; 32])];
+
+/// A book that has exported some payouts, its bank's history from then on, and what it began with.
+fn draw(seed: u64) -> (Book, Bank, i64) {
     let (mut book, mut rng) = (new_book(), StdRng::seed_from_u64(seed));
-    let members = [1, 2, 3].map(|it| Account([it; 32]));
-    let references = members.map(|it| book.reference_of(it));
+    let references = MEMBERS.map(|it| book.reference_of(it));
     let mut bank = Bank {
         keeps_direction: rng.random_bool(0.3),
         rng,
@@ -254,9 +256,9 @@ fn play(seed: u64) {
         void: vec![],
     };
     // The keeper's own money keeps every balance above zero.
-    let (own, mut opening) = (1_000_000, 0);
+    let mut opening = 1_000_000;
     for export in ["a", "b"] {
-        for (member, iban) in members.iter().zip(IBANS) {
+        for (member, iban) in MEMBERS.iter().zip(IBANS) {
             let enrolled = book.enrol(*member, Some(Party::new(iban, "M").unwrap())).unwrap();
             let Outcome::Enrolled { cash_out: Some(address), .. } = enrolled else {
                 panic!("{enrolled:?}")
@@ -287,10 +289,20 @@ fn play(seed: u64) {
             _ => bank.add_transfer(day, &references),
         }
     }
+    (book, bank, opening)
+}
 
-    let held = |book: &Book| members.map(|it| book.tables.balance(it).unwrap().0.cast_signed());
+/// Such a book, and its bank's files.
+pub fn files(seed: u64) -> (Book, Vec<String>) {
+    let (book, mut bank, opening) = draw(seed);
+    (book, bank.files(opening).into_iter().map(|it| it.0).collect())
+}
+
+fn play(seed: u64) {
+    let (mut book, mut bank, opening) = draw(seed);
+    let held = |book: &Book| MEMBERS.map(|it| book.tables.balance(it).unwrap().0.cast_signed());
     let mut shown = BTreeSet::new();
-    for (file, entries) in bank.files(own + opening) {
+    for (file, entries) in bank.files(opening) {
         import(&mut book, &file);
         shown.extend(entries);
         let (held, dues) = (held(&book), bank.dues(&shown));
@@ -301,7 +313,7 @@ fn play(seed: u64) {
     }
     let Books { supply, under_way, at_bank, unmatched, .. } = book.books(&ours()).unwrap();
     assert_eq!(under_way, Amount::ZERO, "seed {seed}");
-    assert_eq!(at_bank, Some((own + opening + bank.change_until(DAYS)).into()), "seed {seed}");
+    assert_eq!(at_bank, Some((opening + bank.change_until(DAYS)).into()), "seed {seed}");
     let (held, mut dues) = (held(&book), bank.dues(&shown));
     bank.void.iter().for_each(|&it| dues[bank.claims[it].0] -= bank.claims[it].1);
     let listed = |iban, are_credits| -> i64 {

@@ -1,3 +1,4 @@
+mod fuzz;
 mod history;
 mod two_readings;
 
@@ -23,15 +24,20 @@ fn new_book() -> Book {
 }
 
 fn import(book: &mut Book, file: &str) {
+    assert!(matches!(try_import(book, file.as_bytes()), Outcome::Imported(_)));
+}
+
+fn try_import(book: &mut Book, file: &[u8]) -> Outcome {
     let euros = Unit { code: "EUR".into(), decimals: 2 };
-    let mut history = camt::read(file.as_bytes(), OURS, &euros).unwrap();
+    let mut history = camt::read(file, OURS, &euros).unwrap();
     let references =
         Vec::from_iter(history.entries.iter().map(|it| (it.is_credit, it.reference.clone())));
     let Ok(Outcome::Known(are_known)) = book.known(&ours(), &references) else { panic!() };
     history.put_known_first(are_known);
     let camt::History { entries, closing } = history;
-    assert!(matches!(book.import(&ours(), entries).unwrap(), Outcome::Imported(_)));
+    let outcome = book.import(&ours(), entries).unwrap();
     closing.inspect(|it| drop(book.note_closing(&ours(), it).unwrap()));
+    outcome
 }
 
 /// A book that has been shown one transfer for a member whom it does not know, in a file for each

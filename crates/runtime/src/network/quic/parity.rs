@@ -139,7 +139,7 @@ mod tests {
     }
 
     /// All that goes on the wire for datagrams of these lengths.
-    fn encode(lengths: &[usize]) -> Vec<Vec<u8>> {
+    pub(super) fn encode(lengths: &[usize]) -> Vec<Vec<u8>> {
         let (mut encoder, mut wire) = (Encoder::default(), Vec::new());
         for (number, &length) in lengths.iter().enumerate() {
             let datagram = datagram(number, length);
@@ -188,5 +188,33 @@ mod tests {
             let parity = &[&[MARK, 1, low, high][..], &[0xff; 40]].concat()[..length];
             assert!(decoder.received(parity).is_none_or(|it| it.len() <= length));
         }
+    }
+}
+
+#[cfg(test)]
+mod fuzz {
+    use harbormint_fuzz::Target;
+
+    use super::*;
+
+    /// An input is what arrives at one socket, with a byte of length before each datagram.
+    #[test]
+    fn parity_packets() {
+        let seeds = [&[200, 90][..], &[70; 14], &[255, 10, 64]].map(|lengths| {
+            let wire = tests::encode(lengths).into_iter().skip(1);
+            Vec::from_iter(wire.flat_map(|it| [vec![it.len() as u8], it]).flatten())
+        });
+        let receive = |mut wire: &[u8]| {
+            let (mut decoder, mut rebuilt) = (Decoder::default(), Vec::new());
+            while let Some((&length, rest)) = wire.split_first() {
+                let datagram;
+                (datagram, wire) = rest.split_at(rest.len().min(length.into()));
+                rebuilt.extend(decoder.received(datagram).map(|it| (it.len(), datagram.len())));
+            }
+            (!rebuilt.is_empty()).then_some(rebuilt)
+        };
+        Target::new("parity packets", seeds).run(receive, |rebuilt| {
+            assert!(rebuilt.iter().all(|(lost, parity)| lost <= parity));
+        });
     }
 }
