@@ -20,6 +20,9 @@ pub(crate) fn find(connection: &Connection) -> Result<Option<&'static str>> {
     if verdict != "ok" {
         return Ok(Some("its pages do not fit together"));
     }
+    if crate::schema::has_rotted(connection)? {
+        return Ok(Some("its tables are not defined as they were"));
+    }
     if crate::board::has_rotted(connection)? {
         return Ok(Some("a mint's eras are not the ones that were signed"));
     }

@@ -1,6 +1,7 @@
 //! The tables of the database, and the migration from each released version.
 
 use harbormint_crypto::ed25519::PublicKey;
+use harbormint_protocol::hash;
 use rusqlite::{Connection, Result};
 
 use crate::{
@@ -121,6 +122,21 @@ pub(crate) fn version(connection: &Connection) -> Result<Option<u32>> {
     Ok((version != 0 || connection.table_exists(None, "reserve")?).then_some(version))
 }
 
+/// Whether the version or a table's definition is not the one that was written. Earlier releases kept no checksum.
+pub(crate) fn has_rotted(connection: &Connection) -> Result<bool> {
+    let written = connection.pragma_query_value(None, "application_id", |row| row.get(0))?;
+    Ok(![0, checksum(connection)?].contains(&written))
+}
+
+/// The two tables that it leaves out are made after a migration.
+fn checksum(connection: &Connection) -> Result<i32> {
+    let query = "SELECT CAST(concat(user_version, group_concat(sql ORDER BY name)) AS BLOB)
+                 FROM sqlite_schema, pragma_user_version WHERE name NOT IN ('row_sums', 'backup_key')";
+    let definitions: Vec<u8> = connection.query_row(query, (), |row| row.get(0))?;
+    let digest = hash("harbormint/1/reserve/tables", &definitions);
+    Ok(i32::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes")))
+}
+
 /// Brings a new or released database to [`VERSION`]. It is one transaction, so a crash undoes it.
 pub(crate) fn migrate(tables: &Tables, identity: &PublicKey) -> Result<()> {
     let Tables(connection, _) = tables;
@@ -145,6 +161,7 @@ pub(crate) fn migrate(tables: &Tables, identity: &PublicKey) -> Result<()> {
         copies::add_checksum(connection)?;
         connection.pragma_update(None, "user_version", VERSION)?;
     }
+    connection.pragma_update(None, "application_id", checksum(connection)?)?;
     connection.execute_batch(bank::statement::UNDATED)?;
     transaction.commit()
 }
