@@ -16,6 +16,7 @@ That is a closed loop: work comes in as fast as the threads finish, with no esti
 - **The line is ordered by debt,** which is a source's visits in the last 10 s, less four for each that brought an accepted request. The highest debt is turned away first.
 - **What a visit has paid by right of way goes back to the budget** once it has brought an accepted request, so the budget caps only visits that come to nothing.
 - **A refusal gets no task and no handshake.** The accepting task closes the socket. In plain HTTP/1.1 it first writes a prepared 503, so members behind a proxy get error 301.
+- **An address that keeps itself waiting** for the budget does so at [a side door](bugs/bug-1483-one-address-holds-every-place.md), and a named proxy's calls wait [under their callers' addresses](bugs/bug-1484-flood-behind-a-proxy.md).
 
 All HTTP servers have the door. Only a gateway turns away by time, and only there do later calls join the line. The others turn away once an eighth of their connections wait.
 
@@ -63,6 +64,6 @@ The threads' queue shows within a millisecond, but a full guardian only after it
 ## What is left
 
 - Calls on kept HTTP/1.1 connections at other servers wait in the fair queue, with no deadline. They all end, but slowly.
-- [A separate review](review-of-the-door-and-six-limits.md#2-the-door-and-the-right-of-way) has five smaller points. Its first, that a refused call in HTTP/1.1 paid nothing, is mended, with no test.
+- [A separate review](review-of-the-door-and-six-limits.md#2-the-door-and-the-right-of-way) has five smaller points. Its first, that a refused call in HTTP/1.1 paid nothing, is mended, and so is [its second](bugs/bug-1483-one-address-holds-every-place.md).
 - A crowd that fills the gateway's *link* is beyond the door. Packets are then lost before it, and what is served falls to under half.
 - All wallets of one invite begin at its first gateway, and spread only when that turns them away.

@@ -2,11 +2,16 @@
 
 #![allow(clippy::unwrap_used)]
 
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    time::Duration,
+};
 
 use axum::Router;
+use futures::FutureExt;
 use harbormint_transport::{
-    http::{self, Capacity, Site},
+    fair::{Budget, Size},
+    http::{self, Capacity, Options, Site},
     price,
 };
 use tokio::{
@@ -16,6 +21,8 @@ use tokio::{
     task::{JoinHandle, yield_now},
     time::advance,
 };
+
+const PROXY: [u8; 4] = [127, 9, 0, 1];
 
 fn router() -> Router {
     Router::new().fallback(async || "served")
@@ -33,12 +40,28 @@ fn with_site<T>(
 ) -> T {
     let runtime = Builder::new_current_thread().enable_all().start_paused(true).build().unwrap();
     runtime.block_on(async {
-        let listener = http::listen(([127, 0, 0, 1], 0).into()).unwrap();
-        let address = listener.local_addr().unwrap();
+        let trusted_proxies = vec![Ipv4Addr::from(PROXY).to_string().parse().unwrap()];
+        let options = Options { trusted_proxies, ..Options::default() };
+        let listener = options.open(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.listener.local_addr().unwrap();
         let capacity = Capacity { connections, bytes: 1 << 30, time_per_second };
         tokio::spawn(http::serve(listener, site, capacity, |_, _| ()));
         test(address).await
     })
+}
+
+async fn from(host: [u8; 4], address: SocketAddr) -> TcpStream {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind((host, 0).into()).unwrap();
+    socket.connect(address).await.unwrap()
+}
+
+/// The clock must not run ahead of the sockets.
+async fn pass(time: Duration) {
+    for _ in 0..20 {
+        yield_now().await;
+    }
+    advance(time).await;
 }
 
 /// How many members are served in the last half of a rush of 10 s, each on a new connection.
@@ -57,11 +80,7 @@ fn served_of(per_second: u32) -> usize {
                 _ = stream.read_to_end(&mut heard).await;
                 heard.ends_with(b"served")
             }));
-            // The clock must not run ahead of the sockets.
-            for _ in 0..20 {
-                yield_now().await;
-            }
-            advance(Duration::from_secs(1) / per_second).await;
+            pass(Duration::from_secs(1) / per_second).await;
         }
         let late = members.split_off(members.len() / 2).into_iter();
         let ended = futures::future::join_all(late.filter(|it| it.is_finished())).await;
@@ -92,10 +111,7 @@ fn each_of_a_crowd_is_served_to_the_end_or_told_at_its_first_call_to_try_later()
                 let heard = String::from_utf8(heard).unwrap();
                 (heard.matches("served").count(), heard.matches(" 503 ").count())
             }));
-            for _ in 0..20 {
-                yield_now().await;
-            }
-            advance(Duration::from_secs(1) / PER_SECOND).await;
+            pass(Duration::from_secs(1) / PER_SECOND).await;
         }
         futures::future::try_join_all(members.into_iter().filter(|it| it.is_finished())).await
     });
@@ -126,10 +142,7 @@ fn silent_connections_from_many_addresses_do_not_keep_a_member_waiting() {
                     assert!(heard.ends_with(b"served"));
                 }));
             }
-            for _ in 0..20 {
-                yield_now().await;
-            }
-            advance(Duration::from_secs(1) / 300).await;
+            pass(Duration::from_secs(1) / 300).await;
         }
         futures::future::try_join_all(members).await.unwrap();
     });
@@ -157,4 +170,109 @@ fn calls_that_were_given_up_do_not_break_the_others_on_their_connection() {
     };
     assert!(is_served_after(10));
     assert!(is_served_after(100), "the connection is closed");
+}
+
+/// Its connections fill the line, so most of their calls are turned away.
+#[test]
+fn a_client_pays_for_the_calls_that_are_turned_away() {
+    let site = Site::from(router()).with_patience(Duration::from_millis(1));
+    let heard = with_site(site, 1_000, 20_000 * price::MESSAGE, async |address| {
+        let mut connections = Vec::new();
+        for _ in 0..400 {
+            let stream = TcpStream::connect(address).await.unwrap();
+            connections.push((stream, Vec::new()));
+            pass(Duration::from_millis(2)).await;
+        }
+        for (stream, _) in &mut connections {
+            stream.write_all(&b"POST / HTTP/1.1\r\n\r\n".repeat(2_000)).await.unwrap();
+        }
+        for _ in 0..300 {
+            pass(Duration::from_millis(10)).await;
+            connections.iter_mut().for_each(|(stream, heard)| _ = stream.try_read_buf(heard));
+        }
+        String::from_utf8(connections.into_iter().flat_map(|it| it.1).collect()).unwrap()
+    });
+    let [served, told] = [" 200 ", " 503 "].map(|it| heard.matches(it).count());
+    // The budget pays for 80,000, and each connection's last read may bring 400 more.
+    assert!(told > served && served + told < 240_000, "{served} were served, and {told} told");
+}
+
+/// Its newcomers wait for the budget behind its other connections, and those behind all other sources.
+#[test]
+fn one_address_cannot_hold_every_place_at_the_door() {
+    with_site(router().into(), 4_000, 2_000 * price::MESSAGE, async |address| {
+        let mut flood = Vec::new();
+        for host in (1..=40).chain([0; 200]) {
+            flood.push(from([127, 2, 0, host + 1], address).await);
+            pass(Duration::from_millis(5)).await;
+        }
+        for stream in &mut flood {
+            stream.write_all(&b"POST / HTTP/1.1\r\n\r\n".repeat(1_000)).await.unwrap();
+        }
+        for number in 1..=5 {
+            for _ in 0..50 {
+                flood.push(from([127, 2, 0, 1], address).await);
+                pass(Duration::from_millis(5)).await;
+            }
+            let (mut stream, mut heard) = (from([127, 1, 0, number], address).await, Vec::new());
+            stream.write_all(b"POST / HTTP/1.0\r\n\r\n").await.unwrap();
+            for _ in 0..100 {
+                pass(Duration::from_millis(5)).await;
+            }
+            _ = stream.try_read_buf(&mut heard);
+            assert!(heard.starts_with(b"HTTP/1.0 200"), "member {number} waits");
+        }
+    });
+}
+
+/// Which of 3,000 calls are served that a proxy makes in 3 s, each on a new connection. The budget pays for 200 a second at most.
+fn served_through_a_proxy(caller: fn(u32) -> u32) -> Vec<bool> {
+    let site = Site::from(router()).with_patience(Duration::from_millis(200));
+    with_site(site, 1_000, 200 * price::MESSAGE, async |address| {
+        let mut calls = Vec::new();
+        for number in 0..3_000 {
+            calls.push(tokio::spawn(async move {
+                let (mut stream, mut heard) = (from(PROXY, address).await, Vec::new());
+                let caller = Ipv4Addr::from((10 << 24) + caller(number));
+                let call = format!("POST / HTTP/1.0\r\nx-forwarded-for: {caller}\r\n\r\n");
+                _ = stream.write_all(call.as_bytes()).await;
+                _ = stream.read_to_end(&mut heard).await;
+                heard.ends_with(b"served")
+            }));
+            pass(Duration::from_millis(1)).await;
+        }
+        for _ in 0..1_000 {
+            pass(Duration::from_millis(10)).await;
+        }
+        futures::future::try_join_all(calls).await.unwrap()
+    })
+}
+
+#[test]
+fn behind_a_named_proxy_a_flood_is_turned_away_and_other_callers_are_not() {
+    let served = served_through_a_proxy(|number| if number % 100 == 0 { number } else { 1 });
+    assert_eq!(served.iter().step_by(100).filter(|it| !**it).count(), 0, "members were refused");
+    assert!(served.iter().filter(|it| !**it).count() > 1_000);
+}
+
+#[test]
+fn a_crowd_behind_a_named_proxy_is_served_at_the_budgets_pace() {
+    let served = served_through_a_proxy(|number| number);
+    let count = served[1_000..2_000].iter().filter(|it| **it).count();
+    assert!((120..300).contains(&count), "{count} were served in a second");
+}
+
+/// A server accepts its connections in the task that pays those who wait.
+#[tokio::test]
+async fn paying_a_long_queue_leaves_time_for_other_work() {
+    let second = Duration::from_secs(1);
+    let budget = Budget::new(Size { per_second: second, burst: second }, Duration::default);
+    let allowance = budget.allowance([10, 0, 0, 1].into());
+    let prices = [second; 2].into_iter().chain([Duration::from_nanos(1); 1_000]);
+    let mut payments = Vec::from_iter(prices.map(|it| Box::pin(allowance.pay(it))));
+    payments.retain_mut(|it| it.now_or_never().is_none());
+    budget.top_up(second);
+    assert_eq!(budget.waiting(), 1_001);
+    assert!(budget.run(tokio::time::sleep).now_or_never().is_none());
+    assert!((500..1_000).contains(&budget.waiting()), "{} wait", budget.waiting());
 }

@@ -47,7 +47,7 @@ use super::{
 };
 use crate::{
     Holder, Permit,
-    admission::{fair::Allowance, price},
+    admission::{fair::Allowance, price, source::Source},
     http::tls::Tls,
     limits::{
         HEAD_BYTES_MAX, IDLE_TIMEOUT, PIECE_BYTES, STREAMS_MAX, TLS_BYTES, TLS_HANDSHAKE_BYTES,
@@ -86,11 +86,11 @@ impl Connection {
         Self { visit, seat, memory, server, calls, is_multiplexed, go_away: Notify::new() }
     }
 
-    /// Each call gets as an extension what `greeting` makes of its headers.
+    /// `greeting` tells from a call's headers whose it is, and what it gets as an extension.
     pub async fn attend<T: Clone + Send + Sync + 'static>(
         self,
         stream: TcpStream,
-        greeting: impl Fn(&HeaderMap) -> T + Send + Sync,
+        greeting: impl Fn(&HeaderMap) -> (Source, T) + Send + Sync,
     ) {
         // Failing to set this option only makes a connection slower.
         let _ = stream.set_nodelay(true);
@@ -100,7 +100,7 @@ impl Connection {
                 stream.peek(&mut first).await?;
             }
             let tls = self.server.tls.as_ref().filter(|_| first == [TLS_HANDSHAKE]);
-            let stream = Metered::new(stream, self.visit.allowance.clone(), self.memory.clone());
+            let stream = Metered::new(stream, &self.visit, self.memory.clone());
             let Some(tls) = tls else { return self.converse(stream, 0, greeting).await };
             // It is large, and would take up room in every plain connection too.
             Box::pin(async {
@@ -140,7 +140,7 @@ impl Connection {
         &self,
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
         stream_bytes: usize,
-        greeting: impl Fn(&HeaderMap) -> T + Send + Sync,
+        greeting: impl Fn(&HeaderMap) -> (Source, T) + Send + Sync,
     ) -> Result<(), BoxError> {
         let mut stream = BufReader::with_capacity(b"PRI".len(), stream);
         let opening = stream.fill_buf().await?;
@@ -156,9 +156,9 @@ impl Connection {
         let site = &self.server.site;
         let router = TowerToHyperService::new(site.router.clone());
         let service = service_fn(|mut request: Request<Incoming>| {
-            let greeting = greeting(request.headers());
+            let (caller, greeting) = greeting(request.headers());
             request.extensions_mut().insert(greeting);
-            Box::pin(self.call(request, &router, site.turned_out))
+            Box::pin(self.call(caller, request, &router, site.turned_out))
         });
         let mut http = Builder::new(TokioExecutor::new());
         http.http1().max_buf_size(HEAD_BYTES_MAX);
@@ -180,6 +180,7 @@ impl Connection {
     /// Has `router` answer a call, unless the call is turned out first.
     fn call(
         &self,
+        caller: Source,
         request: Request<Incoming>,
         router: &TowerToHyperService<Router>,
         turned_out: fn(CallProgress) -> Response,
@@ -198,12 +199,12 @@ impl Connection {
         let expired = probed.and_then(|tls| tls.check_expiry().err());
         let (mut under_way, router) = (self.calls.begin(), router.clone());
         let (memory, visit) = (self.memory.clone(), self.visit.clone());
-        let turn = visit.clone().turn(is_multiplexed, memory.behind_since());
+        let turn = visit.clone().turn(caller, is_multiplexed, memory.behind_since());
         async move {
             let (allowance, mut is_let_in) = (&visit.allowance, false);
             let answer = async {
                 if turn.await.is_none() {
-                    if !is_multiplexed {
+                    if !is_multiplexed && !visit.is_proxy {
                         allowance.charge(price::MESSAGE);
                     }
                     // Its connection can carry the next call only once this one's body has come.
@@ -222,7 +223,7 @@ impl Connection {
                 if let Some(why) = expired.filter(|_| response.status().is_success()) {
                     response = (StatusCode::SERVICE_UNAVAILABLE, why + "\n").into_response();
                 }
-                visit.settle();
+                visit.settle(caller);
                 let (response, length) = leaving(response, &memory, allowance).await?;
                 allowance.charge(price::bytes(length.saturating_sub(prepaid)));
                 page.inspect(|(pages, uri)| pages.note(uri.path(), length));

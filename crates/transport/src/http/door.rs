@@ -7,10 +7,13 @@
 //!
 //! The line is ordered by *debt*: how often a source has lately come without doing useful work. So a
 //! flood waits behind a member, and is the first to be turned away.
+//!
+//! A source that keeps itself waiting for the budget must not keep all others waiting too. It does
+//! that at a [side door](Door::step_aside) of its own, which has the same rules.
 
 use std::{
     collections::{BTreeMap, HashMap},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -52,6 +55,7 @@ struct Line {
     /// Useful work makes it negative.
     debts: HashMap<Source, i32>,
     debts_since: Instant,
+    side_lines: HashMap<Source, Weak<Mutex<Line>>>,
     /// How many calls have come too late.
     late: u64,
     turned_away: u64,
@@ -66,7 +70,7 @@ struct Waiter {
 impl Door {
     /// A door with at least so many `places`. Its line may be `length_max` long, and `patience` slow.
     pub fn new(places: usize, length_max: usize, patience: Option<Duration>) -> Self {
-        let (waiting, came, debts) = Default::default();
+        let (waiting, came, debts, side_lines) = Default::default();
         let line = Line {
             places,
             places_min: places,
@@ -78,6 +82,7 @@ impl Door {
             next_number: 0,
             debts,
             debts_since: Instant::now(),
+            side_lines,
             late: 0,
             turned_away: 0,
         };
@@ -104,6 +109,27 @@ impl Door {
             line.shorten(now);
         }
         async { given.await.ok() }
+    }
+
+    /// Gives up `place`, and waits for one that only `source` competes for. That adds to the debt of `debtor` there.
+    pub async fn step_aside(
+        &self,
+        place: Place,
+        source: Source,
+        debtor: Option<Source>,
+    ) -> Option<Place> {
+        drop(place);
+        let side = {
+            let Line { side_lines, length_max, patience, .. } = &mut *self.line.lock();
+            let known = side_lines.entry(source).or_default();
+            let new = || Self::new(1, *length_max, Some(*patience)).line;
+            let line = known.upgrade().unwrap_or_else(new);
+            *known = Arc::downgrade(&line);
+            Self { line, ..*self }
+        };
+        let place = side.enter(debtor).await;
+        self.line.lock().turned_away += u64::from(place.is_none());
+        place
     }
 
     /// Whether work that has waited elsewhere since then is turned away before it joins the line.
@@ -140,6 +166,11 @@ impl Line {
     fn owe(&mut self, source: Source, more: i32, now: Instant) -> u32 {
         if now.duration_since(self.debts_since) > DEBT_MEMORY {
             self.debts.clear();
+            // Those who are turned away will get theirs back.
+            for debtor in self.waiting.values().filter_map(|it| it.debtor) {
+                *self.debts.entry(debtor).or_default() += 1;
+            }
+            self.side_lines.retain(|_, line| line.strong_count() > 0);
             self.debts_since = now;
         }
         let before = self.debts.get(&source).copied().unwrap_or(0);
@@ -271,13 +302,23 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn debt_is_for_being_let_in_and_ends_with_useful_work_or_with_time() {
         let door = Door::new(1, 0, Some(PATIENCE));
-        let _line = join(&door, [7; 1_000].into_iter());
+        let line = join(&door, [7; 1_000].into_iter());
         let debt = 1 + LINE_MIN as u32;
         assert_eq!(door.debt(source(7)), debt);
         door.reward(source(7));
         assert_eq!(door.debt(source(7)), debt - DEBT_PER_REWARD as u32);
+        drop(line);
         advance(DEBT_MEMORY + PATIENCE).await;
         assert_eq!(door.debt(source(7)), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_gains_nothing_from_being_turned_away_after_debts_are_forgotten() {
+        let (door, _place) = shut(usize::MAX);
+        let _old = join(&door, [7; 500].into_iter());
+        advance(DEBT_MEMORY + PATIENCE).await;
+        let _new = join(&door, [7; 1].into_iter());
+        assert_eq!(door.debt(source(7)), LINE_MIN as u32);
     }
 
     #[tokio::test(start_paused = true)]

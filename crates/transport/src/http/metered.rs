@@ -17,7 +17,7 @@ use tokio::{
     task::{JoinSet, coop, yield_now},
 };
 
-use super::memory::Memory;
+use super::{memory::Memory, visit::Visit};
 use crate::{
     admission::{fair::Allowance, price},
     limits::{READ_BYTES_MIN, READ_BYTES_PREPAID},
@@ -34,9 +34,10 @@ pub(crate) struct Metered {
 }
 
 impl Metered {
-    /// Its first read has been paid for at the door.
-    pub fn new(stream: TcpStream, allowance: Allowance, memory: Arc<Memory>) -> Self {
-        let stream = stream.take(memory.take_dense_read() as u64);
+    /// Its first read has been paid for at the door. A proxy's is free, and long enough for a call.
+    pub(super) fn new(stream: TcpStream, visit: &Visit, memory: Arc<Memory>) -> Self {
+        let first = if visit.is_proxy { READ_BYTES_PREPAID } else { memory.take_dense_read() };
+        let (stream, allowance) = (stream.take(first as u64), visit.allowance.clone());
         Self { stream, allowance, memory, waiting: JoinSet::new() }
     }
 

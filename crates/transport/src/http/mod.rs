@@ -41,7 +41,7 @@ use connection::{Connection, Server};
 use door::Door;
 pub use gathered::Gathered;
 use memory::Quotas;
-use newcomers::{Newcomer, last_words, receive};
+use newcomers::{Newcomer, last_words, receive, turn_away};
 pub use options::{Entrance, Options, listen};
 pub use proxies::{Network, Proxies};
 use visit::Visit;
@@ -124,26 +124,31 @@ async fn accept_at<T: Clone + Send + Sync + 'static>(
     let seats = Quota::new(capacity.connections - capacity.connections / LINE_PARTS);
     let (quotas, greet) = (Quotas::new(capacity.bytes), Arc::new(greet));
     let last_words = last_words((site.turned_out)(CallProgress::None)).await;
-    let last_words = (tls.is_none() || is_plain_too).then_some(last_words);
+    let last_words = (tls.is_none() || is_plain_too).then(|| Arc::<[u8]>::from(last_words));
     let server = Arc::new(Server { site, tls, is_plain_too, pages: Arc::default() });
     let attend = |Newcomer { stream, peer, socket }, place| {
         let (holder, allowance) = (Holder::new(peer.ip()), budget.allowance(peer.ip()));
         let (server, seat, door) = (server.clone(), seats.take(&holder, 1), door.clone());
         let (source, memory) = (holder.source(), quotas.enter(holder));
-        let (greet, proxies) = (greet.clone(), proxies.clone());
+        let (greet, proxies, last_words) = (greet.clone(), proxies.clone(), last_words.clone());
         tokio::spawn(async move {
             let (own, has_tls) = (greet(peer, &allowance), server.tls.is_some());
-            let visit = Visit::begin((door, place), source, allowance.clone(), has_tls).await;
+            let visit = tokio::select! {
+                biased;
+                visit = Visit::begin((door, place), source, allowance.clone(), has_tls) => visit,
+                () = memory.holder.evicted() => None,
+            };
+            let Some(visit) = visit else { return turn_away(stream, last_words.as_deref()) };
             let greeting = move |headers: &HeaderMap| match proxies.caller(peer.ip(), headers) {
-                caller if caller == peer.ip() => own.clone(),
-                caller => greet((caller, 0).into(), &allowance),
+                caller if caller == peer.ip() => (source, own.clone()),
+                caller => (caller.into(), greet((caller, 0).into(), &allowance)),
             };
             Connection::new(server, visit, seat, memory).attend(stream, greeting).await;
             drop(socket);
         });
     };
     let sockets = capacity.connections + LINE_MIN + CLOSING_MAX;
-    let accepting = receive(listener, sockets, &door, last_words.as_deref(), attend);
+    let accepting = receive(listener, sockets, &door, &proxies, last_words.as_deref(), attend);
     tokio::select! {
         never = budget.run(sleep) => never,
         never = accepting => never,

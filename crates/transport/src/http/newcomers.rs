@@ -19,7 +19,10 @@ use tokio::{
 };
 use tracing::warn;
 
-use super::door::{Door, Place};
+use super::{
+    Proxies,
+    door::{Door, Place},
+};
 use crate::limits::{ACCEPT_RETRY_DELAY, ACCEPTED_IN_ONE_GO, HEAD_BYTES_MAX};
 
 pub(super) struct Newcomer {
@@ -30,12 +33,15 @@ pub(super) struct Newcomer {
 }
 
 /// Gives `attend` each connection that is let in. No more than so many `sockets` are open at a time.
+///
+/// One from `proxies` needs no place, since only its calls tell whose they are. Those wait in its stead.
 pub(super) async fn receive(
     listener: TcpListener,
     sockets: usize,
     door: &Door,
+    proxies: &Proxies,
     last_words: Option<&[u8]>,
-    attend: impl Fn(Newcomer, Place),
+    attend: impl Fn(Newcomer, Option<Place>),
 ) -> Infallible {
     let (sockets, mut line) = (Arc::new(Semaphore::new(sockets)), FuturesUnordered::new());
     loop {
@@ -45,10 +51,14 @@ pub(super) async fn receive(
                 tokio::select! {
                     biased;
                     Some((newcomer, place)) = line.next() => match place {
-                        Some(place) => attend(newcomer, place),
+                        Some(place) => attend(newcomer, Some(place)),
                         None => turn_away(newcomer.stream, last_words),
                     },
                     newcomer = next(&listener, &sockets) => {
+                        if door.takes_calls() && proxies.contains(newcomer.peer.ip()) {
+                            attend(newcomer, None);
+                            continue;
+                        }
                         let turn = door.enter(Some(newcomer.peer.ip().into()));
                         line.push(turn.map(|place| (newcomer, place)));
                     }
@@ -86,7 +96,7 @@ pub(super) async fn last_words(response: Response) -> Vec<u8> {
 /// Ends a connection that is not let in, without waiting for anything.
 ///
 /// A call in plain HTTP/1.1 is answered. Others are only closed, since words would take a handshake.
-fn turn_away(stream: TcpStream, last_words: Option<&[u8]>) {
+pub(super) fn turn_away(stream: TcpStream, last_words: Option<&[u8]>) {
     let Some(last_words) = last_words else { return };
     let (Ok(mut stream), mut call) = (stream.into_std(), [0; HEAD_BYTES_MAX]) else { return };
     // Closing a socket with unread bytes resets it, and the answer may then be lost.

@@ -24,6 +24,8 @@ struct Setting {
     exceptions: String,
 }
 
+const SOCKS_PORT: u16 = 1080;
+
 const VARIABLES: [&str; 6] =
     ["ALL_PROXY", "all_proxy", "HTTPS_PROXY", "https_proxy", "HTTP_PROXY", "http_proxy"];
 
@@ -73,7 +75,8 @@ impl Proxy {
             "https" => "https",
             _ => return None,
         };
-        let url: Url = format!("{scheme}://{rest}").parse().ok()?;
+        let mut url: Url = format!("{scheme}://{rest}").parse().ok()?;
+        url.set_port(url.port_or_known_default().or(Some(SOCKS_PORT))).ok()?;
         // The HTTP client would go round a proxy whose URL its matcher cannot read.
         matcher(&url, "").intercept(&hyper::Uri::from_static("http://host"))?;
         let proxy =
@@ -84,4 +87,23 @@ impl Proxy {
 
 fn matcher(proxy: &Url, exceptions: &str) -> Matcher {
     Matcher::builder().all(proxy.as_str()).no(exceptions).build_lossy()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proxy_with_no_port_has_the_usual_one_of_its_kind() {
+        for (value, called) in [
+            ("socks5h://10.0.0.1", "socks5h://10.0.0.1:1080/"),
+            ("socks4://10.0.0.1:9050", "socks4a://10.0.0.1:9050/"),
+            ("https://10.0.0.1", "https://10.0.0.1/"),
+            ("10.0.0.1", "http://10.0.0.1/"),
+        ] {
+            let proxy = Proxy::new(value, "").unwrap();
+            let via = proxy.intercept(&hyper::Uri::from_static("https://mint.example")).unwrap();
+            assert_eq!(via.uri().to_string(), called);
+        }
+    }
 }

@@ -34,7 +34,10 @@ use std::{
 use commonware_macros::select;
 use commonware_runtime::{Clock, Spawner};
 use commonware_utils::sync::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::{
+    sync::{Notify, oneshot},
+    task::coop::consume_budget,
+};
 
 pub use super::bucket::Size;
 use super::{
@@ -212,6 +215,8 @@ impl Budget {
     pub async fn run<F: Future>(&self, sleep: impl Fn(Duration) -> F) -> Infallible {
         let shared = &*self.0;
         loop {
+            // In a flood there is always somebody to pay, and a server accepts connections in this task too.
+            consume_budget().await;
             let next = {
                 let state = &mut *shared.state.lock();
                 match state.waiting.next_price().and_then(|it| shared.time_until_able(state, it)) {
@@ -304,6 +309,11 @@ impl Allowance {
                 return payment;
             }
         }
+    }
+
+    /// Whether a payment from the budget would wait for its source's other work, and not only for its turn.
+    pub(crate) fn has_busy_source(&self) -> bool {
+        self.0.budget.0.state.lock().waiting.is_ahead(&self.0.flows)
     }
 
     /// Pays from earnings or by [right of way](Self::give_right_of_way), if either is enough.

@@ -82,6 +82,12 @@ impl<T> Queue<T> {
         self.due.len() as u64
     }
 
+    /// Whether `source` has items, or has had more than its share, while others wait.
+    pub fn is_ahead(&self, source: Source) -> bool {
+        let is_ahead = |line: &Line<T>| !line.items.is_empty() || line.tag > self.virtual_now;
+        self.len > 0 && self.sources.get(&source).is_some_and(is_ahead)
+    }
+
     /// Adds an item, and gives its source this `weight` from now on.
     pub fn push(&mut self, flow: &Flow, weight: u64, price: Duration, item: T) -> Ticket {
         (self.len, self.pushed) = (self.len + 1, self.pushed + 1);

@@ -49,6 +49,11 @@ impl<T> Waiters<T> {
         number
     }
 
+    /// See [`Queue::is_ahead`].
+    pub fn is_ahead(&self, flows: &Flows) -> bool {
+        self.queues[BY_SOURCE].is_ahead(flows.source())
+    }
+
     /// See [`Queue::charge`].
     pub fn charge(&mut self, flows: &Flows, cost: Duration) {
         self.queues.iter_mut().zip(&flows.0).for_each(|(queue, flow)| queue.charge(flow, cost));

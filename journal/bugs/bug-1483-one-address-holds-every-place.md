@@ -1,0 +1,18 @@
+# Bug 1483: one address could hold every place at the door
+
+**Mended.** A separate test of the gateway found it. Release 0.5 does not have it.
+
+**How it showed.** One address kept 1,500 connections busy and opened 200 more a second, while 100 others kept three busy each. A gateway then cut off 720 of 750 members, and the reserve and a guardian's pages failed in the same way.
+
+**The cause.** A newcomer kept its place while it waited for the budget, behind all the other work of its own address. So all places ended up with the flood. [A review](../review-of-the-door-and-six-limits.md#2-the-door-and-the-right-of-way) had named this as a lead.
+
+**The fix.** A place is kept during that wait only if anybody else would wait as long. An address that has other work in the queue, or has had more than its share, waits at a side door of its own. All 750 members were then served, with a median of 53 ms.
+To give the place up with no side door would let a crowd from one address in without a bound, which is [bug 1300](bug-1300-crowd-stops-a-gateway.md).
+
+A flood of calls from one address still had up to 389 of 1,800 members turned away, with and without that fix. The task that accepts connections also pays those who wait for the budget, and in a flood that loop did not yield for seconds. Now it does, after each 128.
+
+The same test read a third fault in the code. Forgetting all debts left those in the line with a refund to come, so that a flood could rank beside members. Their debts now stay.
+
+**What it costs.** A look at the fair queue for each payment that cannot be made at once.
+
+**The tests.** transport: `one_address_cannot_hold_every_place_at_the_door`, `paying_a_long_queue_leaves_time_for_other_work` and `a_flood_gains_nothing_from_being_turned_away_after_debts_are_forgotten`.
