@@ -16,7 +16,7 @@ pub mod http;
 pub mod keys;
 mod limits;
 mod peer;
-mod race;
+pub mod race;
 pub mod session;
 pub mod version;
 

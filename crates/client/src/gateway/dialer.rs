@@ -2,11 +2,11 @@
 
 use std::{
     io::{self, ErrorKind},
-    net::IpAddr,
+    net::{IpAddr, SocketAddr},
     sync::{Arc, OnceLock},
 };
 
-use harbormint_transport::http::proxy::Proxy;
+use harbormint_transport::{http::proxy::Proxy, race::first_to_answer};
 use http::Uri;
 use hyper_rustls::HttpsConnector;
 use hyper_util::{
@@ -26,11 +26,15 @@ use rustls::{
     pki_types::CertificateDer,
 };
 use rustls_platform_verifier::BuilderVerifierExt;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::lookup_host,
+    time::sleep,
+};
 use tokio_rustls::TlsConnector;
 use tower_service::Service;
 
-use super::Failure;
+use super::{Failure, limits::CONNECT_TIMEOUT};
 
 /// How connections are made. By default they are direct, and trust the system's authorities or
 /// those in the file `SSL_CERT_FILE`.
@@ -81,11 +85,16 @@ impl Dialer {
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
         tcp.set_local_address(self.source);
-        let Some(via) = self.proxy.intercept(target) else { return open(tcp, target).await };
+        // A proxy's addresses each get a part of this.
+        tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        let port = target.port_u16().unwrap_or(if has_tls(target) { 443 } else { 80 });
+        let place = format!("{}:{port}", target.host().unwrap_or_default());
+        let Some(via) = self.proxy.intercept(target) else {
+            return open_any(tcp, lookup_host(place).await?).await;
+        };
 
         // The proxy resolves the name, and must be told the port.
-        let port = target.port_u16().unwrap_or(if has_tls(target) { 443 } else { 80 });
-        let place: Uri = format!("http://{}:{port}", target.host().unwrap_or_default()).parse()?;
+        let place: Uri = format!("http://{place}").parse()?;
         let proxy = via.uri().clone();
         match (proxy.scheme_str(), via.raw_auth()) {
             (Some("socks4a"), _) => open(SocksV4::new(proxy, tcp), &place).await,
@@ -154,6 +163,17 @@ fn finish(config: ConfigBuilder<ClientConfig, WantsClientCert>) -> Arc<ClientCon
     Arc::new(config)
 }
 
+async fn open_any(
+    tcp: HttpConnector,
+    sockets: impl Iterator<Item = SocketAddr>,
+) -> Result<Box<dyn Stream>, Failure> {
+    let dial = |socket| {
+        let tcp = tcp.clone();
+        async move { open(tcp, &format!("http://{socket}").parse()?).await }
+    };
+    first_to_answer(sockets, dial, sleep).await.ok_or("its name has no address")?
+}
+
 async fn open<C>(mut connector: C, uri: &Uri) -> Result<Box<dyn Stream>, Failure>
 where
     C: Service<Uri, Error: Into<Failure>>,
@@ -175,4 +195,23 @@ fn has_tls(uri: &Uri) -> bool {
 fn is_hang_up(error: &io::Error) -> bool {
     use ErrorKind::{BrokenPipe, ConnectionAborted, ConnectionReset, UnexpectedEof};
     matches!(error.kind(), BrokenPipe | ConnectionAborted | ConnectionReset | UnexpectedEof)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_name_is_reached_although_its_first_address_is_silent() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (full, live) =
+            (socket.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let sockets = [&full, &live].map(|it| it.local_addr().unwrap());
+        let _last = TcpStream::connect(sockets[0]).await.unwrap();
+        let _stream = open_any(HttpConnector::new(), sockets.into_iter()).await.unwrap();
+        live.accept().await.unwrap();
+    }
 }

@@ -17,6 +17,10 @@ pub const SILENCE_MAX: Duration = Duration::from_secs(3);
 /// For so long after it has connected over HTTP/1.1, a client makes one call at a time.
 pub const TURNS_FOR: Duration = Duration::from_millis(500);
 
+/// How often a call that a server has not handled is sent again at once. The first repeat may meet the
+/// same connection as it ends.
+pub const UNHANDLED_REPEATS_MAX: usize = 2;
+
 /// The hint that a connection stands for which is closed before its handshake. A relay whose gateway is
 /// dead does the same, so the next gateway is tried soon.
 pub const TURNED_AWAY_RETRY_AFTER: Duration = Duration::from_millis(250);

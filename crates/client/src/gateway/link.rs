@@ -3,13 +3,17 @@
 //! With TLS all calls share one HTTP/2 connection. In the plain, or if the server lacks HTTP/2, each
 //! call under way needs its own, but a command's first calls take turns on one.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    error::Error,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
+use h2::Reason;
 use harbormint_transport::http::{Gathered, tls::USER_AGENT};
 use http::{HeaderMap, HeaderValue, Method, Request, Uri, header};
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
@@ -22,14 +26,20 @@ use hyper_util::{
     rt::{TokioExecutor, TokioIo},
 };
 use reqwest::Url;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::{Instant, timeout, timeout_at},
+};
 use tokio_util::io::{InspectReader, InspectWriter};
 
 use super::{
     Dialer, Failure, Http, Response,
     dialer::TurnedAway,
     joint::Joint,
-    limits::{CONNECT_TIMEOUT, POOL_TIMEOUT, RESPONSE_BYTES_MAX, SILENCE_MAX, TURNS_FOR},
+    limits::{
+        CONNECT_TIMEOUT, POOL_TIMEOUT, RESPONSE_BYTES_MAX, SILENCE_MAX, TURNS_FOR,
+        UNHANDLED_REPEATS_MAX,
+    },
 };
 
 /// The way to one gateway. It connects when it is first used. Clones share the connections.
@@ -46,8 +56,10 @@ struct Shared {
     headers: HeaderMap,
     is_forwarded: bool,
     state: Mutex<Option<Connected>>,
-    dialling: Joint<Result<(), Arc<dyn std::error::Error + Send + Sync>>>,
+    dialling: Joint<Result<(), Arc<dyn Error + Send + Sync>>>,
     turn: tokio::sync::Mutex<()>,
+    /// Tells a call that waits for a connection that one is idle.
+    freed: Notify,
     bytes: Arc<[AtomicU64; 2]>,
     connections: AtomicU64,
 }
@@ -91,6 +103,7 @@ impl Link {
             state: Mutex::default(),
             dialling: Joint::default(),
             turn: Default::default(),
+            freed: Notify::new(),
             bytes: Arc::default(),
             connections: AtomicU64::new(0),
         })))
@@ -126,6 +139,34 @@ impl Link {
             false => failure.into(),
         })
     }
+
+    async fn call_once(&self, request: Request<Full<Bytes>>) -> Result<Response, Failure> {
+        self.connect().await?;
+        let link = &*self.0;
+        let turns_end =
+            link.with_state(|it| it.multiplexed.is_none().then_some(it.opened_at + TURNS_FOR));
+        let _turn = match turns_end {
+            Some(end) => timeout_at(end, link.turn.lock()).await.ok(),
+            None => None,
+        };
+        let sender = tokio::select! {
+            biased;
+            kept = link.free_connection() => kept,
+            dialled = self.dial_another() => dialled?,
+        };
+        link.send(sender, request).await
+    }
+
+    /// If the caller finds another connection meanwhile, this one is kept for a later call.
+    async fn dial_another(&self) -> Result<Sender, Failure> {
+        let (link, (give, dialled)) = (self.0.clone(), oneshot::channel());
+        tokio::spawn(async move {
+            if let Err(Ok(Sender::Single(sender))) = give.send(link.dial().await) {
+                link.keep(sender);
+            }
+        });
+        dialled.await?
+    }
 }
 
 impl Http for Link {
@@ -136,27 +177,17 @@ impl Http for Link {
         headers: HeaderMap,
         body: Bytes,
     ) -> Result<Response, Failure> {
-        self.connect().await?;
-        let link = &*self.0;
         let mut request = Request::new(Full::new(body));
         (*request.method_mut(), *request.headers_mut()) = (method, headers);
-        request.headers_mut().extend(link.headers.clone());
-        *request.uri_mut() = format!("{}{path}", link.url).parse()?;
-
-        let turns_end =
-            link.with_state(|it| it.multiplexed.is_none().then_some(it.opened_at + TURNS_FOR));
-        let _turn = match turns_end {
-            Some(end) => timeout_at(end, link.turn.lock()).await.ok(),
-            None => None,
-        };
-        if let Some(kept) = link.with_state(Connected::take) {
-            match link.send(kept, request.clone()).await {
-                // The server had closed that connection, so the call has not left.
-                Err(error) if error.downcast_ref().is_some_and(hyper::Error::is_canceled) => {}
+        request.headers_mut().extend(self.0.headers.clone());
+        *request.uri_mut() = format!("{}{path}", self.0.url).parse()?;
+        for _ in 0..UNHANDLED_REPEATS_MAX {
+            match self.call_once(request.clone()).await {
+                Err(failure) if is_unhandled(&failure) => {}
                 response => return response,
             }
         }
-        link.send(link.dial().await?, request).await
+        self.call_once(request).await
     }
 
     fn is_connected(&self) -> bool {
@@ -167,6 +198,23 @@ impl Http for Link {
 impl Shared {
     fn with_state<T>(&self, change: impl FnOnce(&mut Connected) -> Option<T>) -> Option<T> {
         self.state.lock().as_mut().and_then(change)
+    }
+
+    async fn free_connection(&self) -> Sender {
+        loop {
+            let freed = self.freed.notified();
+            if let Some(sender) = self.with_state(Connected::take) {
+                return sender;
+            }
+            freed.await;
+        }
+    }
+
+    fn keep(&self, sender: http1::SendRequest<Full<Bytes>>) {
+        if let Some(connected) = self.state.lock().as_mut() {
+            connected.idle.push((sender, Instant::now()));
+            self.freed.notify_one();
+        }
     }
 
     async fn dial(&self) -> Result<Sender, Failure> {
@@ -219,10 +267,8 @@ impl Shared {
         }
         let response = self.read(sender.send_request(request).await?).await?;
         // It fails if the server closes the connection after this answer.
-        if timeout(TURNS_FOR, sender.ready()).await.is_ok_and(|it| it.is_ok())
-            && let Some(connected) = self.state.lock().as_mut()
-        {
-            connected.idle.push((sender, Instant::now()));
+        if timeout(TURNS_FOR, sender.ready()).await.is_ok_and(|it| it.is_ok()) {
+            self.keep(sender);
         }
         Ok(response)
     }
@@ -262,6 +308,16 @@ impl Connected {
         let multiplexed = self.multiplexed.clone().map(Sender::Multiplexed);
         multiplexed.or_else(|| Some(Sender::Single(self.idle.pop()?.0)))
     }
+}
+
+/// Whether the server had ended the connection in good order before the call came: RFC 9113, section 8.7.
+fn is_unhandled(failure: &Failure) -> bool {
+    let Some(error) = failure.downcast_ref::<hyper::Error>() else { return false };
+    let is_refused = |it: &h2::Error| {
+        let reason = if it.is_go_away() { Reason::NO_ERROR } else { Reason::REFUSED_STREAM };
+        it.is_remote() && it.reason() == Some(reason)
+    };
+    error.is_canceled() || error.source().and_then(|it| it.downcast_ref()).is_some_and(is_refused)
 }
 
 /// The user and password in `url`, as a header. The library reads them only from a proxy's URL.

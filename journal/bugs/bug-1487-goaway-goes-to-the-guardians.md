@@ -1,0 +1,11 @@
+# Bug 1487: an orderly end of an HTTP/2 connection sent a payment to the guardians
+
+**Mended.** A separate test of the gateway found it. Release 0.5 does not have it.
+
+**How it showed.** nginx ends a connection after 1,000 calls. `pay-many` then went to the guardians, who saw the member's address.
+
+**The cause.** Calls that the server had declared unhandled counted as a failure of the gateway.
+
+**The fix.** Such a call is sent again at once, on a new connection that all share. That costs nothing otherwise.
+
+**The test.** client: `calls_that_a_server_has_left_unhandled_go_to_a_new_connection`.
