@@ -1,8 +1,8 @@
 //! `harbormint setup join`: takes a guardian's seat in a running mint, and then serves in it.
 
 use std::{
-    env, ffi::OsString, future::poll_fn, io::Write, os::unix::process::CommandExt, process,
-    task::Poll, time::Duration,
+    env, ffi::OsString, future::poll_fn, io::Write, os::unix::process::CommandExt, path::PathBuf,
+    process, task::Poll, time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -87,6 +87,16 @@ fn unless_service(path: Arg) -> Arg {
 
 impl Newcomer {
     pub fn run(mut self) -> Result<()> {
+        // The system forgets this path if the program is installed anew during the wait.
+        let program = env::current_exe()?;
+        let is_spent_by_reading = |it: &PathBuf| it.metadata().is_ok_and(|it| !it.is_file());
+        ensure!(
+            self.no_serve
+                || self.service
+                || !self.guardian.passphrase_file.iter().any(is_spent_by_reading),
+            "the guardian must read its passphrase again, so --passphrase-file cannot be a pipe. \
+             Name a file, or add --no-serve"
+        );
         let unit = self.service.then(|| self.machine.guardian()).transpose()?;
         if let Some(unit) = &unit {
             (self.guardian.keys, self.guardian.data) = (unit.keys.clone(), unit.data.clone());
@@ -109,7 +119,7 @@ impl Newcomer {
             return Ok(());
         }
         // A process of that command can stage a program, and hands over when it is stopped.
-        let failure = process::Command::new(env::current_exe()?).args(as_guardian()?).exec();
+        let failure = process::Command::new(program).args(as_guardian()?).exec();
         Err(failure).context("cannot start `harbormint guardian`")
     }
 

@@ -52,6 +52,29 @@ fn a_newcomer_that_serves_on_can_stage_a_program() {
     });
 }
 
+#[test]
+fn a_newcomer_serves_on_although_its_program_was_installed_anew_meanwhile() {
+    with_federation(4, async |local, _| {
+        let shell = Shell::new().with_own_program();
+        let mut newcomer = join(local, &shell, "--threads 2");
+        let code = code(&mut newcomer);
+        let shell = shell.with_own_program();
+        carry(local, &format!("--add-guardian {code}"));
+        let serves = || get(&(local.url(guardian(SITE.0)) + "/status")).is_some();
+        wait_until(|| shell.log().contains("cannot start") || serves());
+        assert!(serves(), "{}", shell.log());
+    });
+}
+
+#[test]
+fn a_newcomer_that_could_not_read_its_passphrase_again_is_told_so_at_once() {
+    with_federation(4, async |local, _| {
+        let shell = Shell::new();
+        assert!(!join(local, &shell, "--passphrase-file /dev/stdin").succeeds());
+        assert!(shell.log().contains("cannot be a pipe"), "{}", shell.log());
+    });
+}
+
 /// Earlier releases numbered petitions by the clock, which may have been far ahead.
 #[test]
 fn a_second_run_outbids_a_petition_of_the_first_whatever_its_number() {

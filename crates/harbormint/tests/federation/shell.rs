@@ -88,13 +88,20 @@ impl Shell {
         (dev, invite.unwrap(), addresses)
     }
 
+    /// Installs the program in its folder, and runs that one from now on.
+    pub fn with_own_program(self) -> Self {
+        crate::staged::install(PROGRAM.as_ref(), &self.path("harbormint"));
+        self
+    }
+
     /// All that the processes from [`Self::start`] have logged.
     pub fn log(&self) -> String {
         fs::read_to_string(self.path("log")).unwrap()
     }
 
     pub fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(PROGRAM);
+        let own = Some(self.path("harbormint")).filter(|it| it.exists());
+        let mut command = Command::new(own.unwrap_or(PROGRAM.into()));
         command.args(line.split(' ')).current_dir(self.0.path());
         command
     }
