@@ -14,7 +14,7 @@ import { Ask, AskForRest, Asking } from "./screens/ask.tsx";
 import { Line } from "./screens/details.tsx";
 import { Home } from "./screens/home.tsx";
 import { Invited } from "./screens/invited.tsx";
-import { Address, Receive } from "./screens/receive.tsx";
+import { Address, isToken, Receive } from "./screens/receive.tsx";
 import { CashOut, Redeem } from "./screens/redeem.tsx";
 import { Deposit } from "./screens/reserve.tsx";
 import { OtherWords } from "./screens/other-words.tsx";
@@ -114,6 +114,7 @@ function Screens(given: {
   if (name === "history" && isLine) return <Line key={route} {...props} number={number} />;
   if (name === "send") return <Send {...props} />;
   if (name === "receive") return <Receive {...props} />;
+  if (isToken(route)) return <Receive key={route} {...props} token={route} />;
   if (name === "ask" && isLine) return <AskForRest key={route} {...props} number={number} />;
   if (name === "ask" && subject) return <Asking key={route} {...props} request={subject} />;
   if (name === "ask") return <Ask {...props} />;

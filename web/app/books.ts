@@ -87,9 +87,9 @@ function localTime(timeMs: number): string {
   return minutes === 0 ? clock : clock.replace("Z", (minutes < 0 ? "-" : "+") + zone);
 }
 
-/** A spreadsheet would run a payee's words if they began like a formula. */
+/** A spreadsheet would run a payee's words if a cell began like a formula, by any delimiter that it may expect. */
 function asText(text: string): string {
-  return `"${text.replace(/^\s*[=+\-@]/, "'$&").replaceAll('"', '""')}"`;
+  return `"${text.replace(/(?<=^|[,;\t\n])[\s"]*[=+\-@]/g, "'$&").replaceAll('"', '""')}"`;
 }
 
 /** Without case or accents, and with one mark before decimals. */

@@ -1,7 +1,8 @@
 // The till on a small phone, under a cashier's hasty finger.
 
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
+import { cp, readFile } from "node:fs/promises";
+import { join } from "node:path";
 import { before, describe, test } from "node:test";
 import { TIMEOUT_MS, until } from "./federation.ts";
 import { Phone } from "./phone.ts";
@@ -14,6 +15,9 @@ describe("a till on a phone", () => {
 
   before(async () => {
     const key = (await mint.run("shop", "key", "add", "till", "--till", "--data", "shop")).trim();
+    // Newer systems lack the old names of time zones, which browsers still give.
+    process.env["TZDIR"] = join(mint.folder, "zones");
+    await cp("/usr/share/zoneinfo/Etc", join(mint.folder, "zones/Etc"), { recursive: true });
     const shop = mint.spawn(
       "shop",
       "--data=shop",
@@ -72,6 +76,15 @@ describe("a till on a phone", () => {
     const day = await till.page.getByLabel("Day").inputValue();
     await till.page.clock.setSystemTime(Date.now() + 24 * 3600_000);
     await until(async () => (await till.page.getByLabel("Day").inputValue()) > day);
+  });
+
+  test("has takings in a time zone whose name the shop's system lacks", async () => {
+    const till = await open();
+    const session = await till.page.context().newCDPSession(till.page);
+    await session.send("Emulation.setTimezoneOverride", { timezoneId: "Asia/Calcutta" });
+    const answer = till.page.waitForResponse(/zone=Asia/);
+    await till.press("Takings");
+    assert.equal((await answer).status(), 200);
   });
 
   test("takes no tap on a button that has just appeared, and asks before a code is ended", async () => {

@@ -57,7 +57,35 @@ describe("at a counter and a bank", () => {
     await ada.holds("75.00 EUR");
   });
 
-  test("so it can on the command line, once", async () => {
+  test("such cash is found by a restore, and other words cannot take the place of its own", async () => {
+    const [ada, bo, heir] = [await member(), await member(), await newPhone()];
+    await ada.go("Redeem");
+    await ada.type("Amount", "100");
+    await ada.page.getByLabel("In cash").check();
+    await ada.press("Redeem");
+    await ada.press("Redeem it");
+    await ada.read("Reference");
+    await heir.restore(await ada.words());
+    await heir.sees(/^Your money is at the reserve, where these 12 words have 100.00\sEUR/);
+    await heir.sees("100.00 EUR waits for you at the counter.");
+    await heir.go("Use other 12 words");
+    await heir.sees(/^The 12 words here have 100.00\sEUR at the reserve/);
+
+    const store = new MemoryStore();
+    await Wallet.join(store, mint.invite, { words: await ada.words() }).then((it) => it.resume());
+    const options = { words: await bo.words(), replacesEmpty: true };
+    await assert.rejects(Wallet.join(store, mint.invite, options), /money at the reserve/);
+  });
+
+  test("a link with a token, as a shop's refund has, offers that token", async () => {
+    const [ada, bo] = [await member(), await member()];
+    await bo.page.goto(`${mint.walletUrl.split("#")[0]}#${await ada.send("2.50")}`);
+    await bo.press("Receive");
+    await bo.sees("Done");
+    await bo.holds("102.50 EUR");
+  });
+
+  test("cash can be brought back on the command line too, once", async () => {
     const cy = (...command: string[]) => mint.wallet("cy", ...command);
     await cy("join", mint.invite);
     await cy("faucet", "60");

@@ -22,6 +22,13 @@ describe("a double tap", () => {
     assert.equal(await ada.page.getByText("Sent, locked").count(), 0);
   });
 
+  test("removes no request", async () => {
+    const stall = await member();
+    await stall.ask("740", "Eggs");
+    await stall.go("Receive");
+    await tapTwice(stall, /^Eggs/, "Remove this request");
+  });
+
   test("redeems nothing, and agrees to no restore's fee", async () => {
     const [ada, heir] = await Promise.all([member("5000"), newPhone()]);
     await ada.go("Redeem");
@@ -34,8 +41,11 @@ describe("a double tap", () => {
 });
 
 /** The second tap lands on the question's button as soon as that is there. The page's time stands still for it. */
-async function tapTwice({ page }: Phone, first: string, yes: string): Promise<void> {
-  const button = (name: string) => page.getByRole("button", { name, exact: true });
+async function tapTwice({ page }: Phone, first: string | RegExp, yes: string): Promise<void> {
+  const button = (name: string | RegExp) =>
+    page
+      .getByRole("button", { name, exact: true })
+      .or(page.getByRole("link", { name, exact: true }));
   await page.clock.install();
   await page.clock.pauseAt(await page.evaluate(() => Date.now() + 60_000));
   await button(first).tap();
@@ -50,7 +60,7 @@ async function tapTwice({ page }: Phone, first: string, yes: string): Promise<vo
     assert.equal(await submitted.evaluate(({ length }) => length), 0, `"${yes}" was answered`);
     await page.clock.runFor(300);
   }
-  await photograph(page, `double-tap-${first}`);
+  await photograph(page, `double-tap-${yes}`);
   await page.clock.resume();
   await until(() => button(yes).isEnabled());
 }

@@ -2,7 +2,8 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { TIMEOUT_MS } from "./federation.ts";
+import type { Route } from "playwright-core";
+import { TIMEOUT_MS, until } from "./federation.ts";
 import { Phone } from "./phone.ts";
 import { townWith } from "./suite.ts";
 
@@ -43,6 +44,21 @@ describe("a teller", () => {
     await teller.sees("✓ 20.00 EUR is credited");
     await teller.press("Next member");
     await teller.sees(/^Last entry: 20.00 EUR in from RF/);
+  });
+
+  test("is not asked about a member whom they have typed over while the reserve was silent", async () => {
+    const teller = await counterOf("Patient");
+    await teller.press("Go back");
+    const held: Route[] = [];
+    await teller.page.route("**/teller", (route) => held.push(route), { times: 1 });
+    await teller.press("Take cash in");
+    await until(() => held.length > 0);
+    const stale = held[0]!;
+    await teller.type("Amount", "7");
+    await stale.continue();
+    await (await stale.request().response())!.finished();
+    await teller.press("Take cash in");
+    await teller.sees("Have you got 7.00 EUR in cash?");
   });
 
   test("who is followed by another on the same phone credits nothing again", async () => {

@@ -9,7 +9,7 @@ test("a stall's books have its takings, find its memos, and keep a formula as te
   const [ada, { wallet }] = [await world.member(5000n), await world.member(100n)];
   for (const [amount, memo] of [
     [1250n, "Café, large"],
-    [40n, '=1+"1"'],
+    [40n, '=1+"1";=2'],
   ] as const) {
     const { token } = await world.run(ada.wallet.pay(wallet.request({ amount, memo })));
     await world.run(wallet.receive(token!));
@@ -26,7 +26,7 @@ test("a stall's books have its takings, find its memos, and keep a formula as te
   );
   const file = csvOf(history, { code: "EUR", decimals: 2 });
   assert.match(file, /,"Received",done,12\.50,0\.00,12\.50,"Café, large",""\r\n/);
-  assert.match(file, /,0\.40,"'=1\+""1""",""\r\n/);
+  assert.match(file, /,0\.40,"'=1\+""1"";'=2",""\r\n/);
   assert.match(file, /,"Sent",returned,0\.07,0\.00,-0\.07,/);
 });
 

@@ -5,7 +5,10 @@ use std::ops::Range;
 use harbormint_protocol::{Amount, TrySum};
 use harbormint_sheet::{self as sheet, amount_cell, text_cell, time_cell};
 use harbormint_wallet::{self as wallet, quote_large_numbers};
-use jiff::{Timestamp, tz::TimeZone};
+use jiff::{
+    Timestamp,
+    tz::{TimeZone, TimeZoneDatabase},
+};
 use rusqlite::Row;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -43,7 +46,9 @@ impl Days {
     /// Their Unix times, and the zone whose clocks they go by.
     pub fn period(&self) -> Result<(Range<i64>, TimeZone), Error> {
         let bad = |why: &str| Error::BadCall(why.into());
-        let zone = self.zone.as_deref().map_or(Ok(TimeZone::system()), TimeZone::get);
+        // Browsers give old names, which a system's own list may lack.
+        let named = |name| TimeZoneDatabase::bundled().get(name);
+        let zone = self.zone.as_deref().map_or(Ok(TimeZone::system()), named);
         let zone = zone.or(Err(bad("`zone` is the name of a time zone, such as Europe/Berlin")))?;
         let [from, to] =
             [&self.from, &self.to].map(|it| it.as_deref().map(sheet::date).transpose());

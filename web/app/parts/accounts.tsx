@@ -46,6 +46,20 @@ export function useAccounts(wallet: Wallet, isWatching: boolean, inputs: unknown
   return answer ? { ...answer, text: figure(answer.sum!) } : { ...none, text: "…" };
 }
 
+/** All that the words have at the reserve, with what waits there to be paid out. */
+export function useWorthAtReserve(wallet: Wallet, isWatching: boolean): bigint | undefined {
+  const { sum } = useAccounts(wallet, isWatching);
+  const [waiting, setWaiting] = useState<bigint>();
+  const isEnough = !isWatching && waiting !== undefined;
+  const ask = async () => {
+    if (isEnough) return;
+    const cashOuts = await wallet.cashOuts({ isThorough: true }).catch(() => undefined);
+    setWaiting(cashOuts?.reduce((all, { amount }) => all + amount, 0n));
+  };
+  useRepeatedly(ask, RESERVE_PAUSE_MS, [isEnough]);
+  return sum === undefined || waiting === undefined ? undefined : sum + waiting;
+}
+
 export function AccountsCard(
   props: Pick<Props, "wallet" | "windDown"> & { accounts: Accounts; hasBank: boolean },
 ) {

@@ -5,7 +5,7 @@ import { useEffect, useMemo, useState } from "preact/hooks";
 import { RequestText, type Terms, type Wallet, type Wish } from "../../core/index.ts";
 import { MEMO_BYTES_MAX } from "../../core/limits.ts";
 import type { Props } from "../app.tsx";
-import { go, useLoaded, useTask } from "../hooks.ts";
+import { go, useIsRead, useLoaded, useTask } from "../hooks.ts";
 import { useLine } from "../lines.ts";
 import { AmountField } from "../parts/fields.tsx";
 import { Copy, Form, Headline, Screen } from "../parts/layout.tsx";
@@ -68,6 +68,7 @@ export function Asking({ request, ...props }: Props & { request: string }): VNod
     const sale = terms && (await openSaleOf(wallet, terms));
     return { sale, payment: await wallet.paymentOf(request).catch(() => undefined) };
   }, [operations]);
+  const isRead = useIsRead(state && request);
   if (!terms) return <Ask {...props} />;
   if (!state) return null;
   const { sale, payment } = state;
@@ -99,7 +100,15 @@ export function Asking({ request, ...props }: Props & { request: string }): VNod
       )}
       <TakeToken {...props} request={request} />
       {isOpen && <Copy label="Request" text={link} />}
-      {sale && <Form task={dismissing} action="Remove this request" isMinor onSubmit={dismiss} />}
+      {sale && (
+        <Form
+          task={dismissing}
+          action="Remove this request"
+          isMinor
+          isDisabled={!isRead}
+          onSubmit={dismiss}
+        />
+      )}
     </Screen>
   );
 }

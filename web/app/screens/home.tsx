@@ -1,7 +1,7 @@
 import { cashedOut, isSilence, type WindDown } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
 import { useIsOnline, useLoaded } from "../hooks.ts";
-import { useAccounts } from "../parts/accounts.tsx";
+import { useWorthAtReserve } from "../parts/accounts.tsx";
 import { CashOuts } from "../parts/cash-outs.tsx";
 import { Gathering } from "../parts/gathering.tsx";
 import { History } from "../parts/history.tsx";
@@ -136,7 +136,7 @@ export function News({ wallet, operations, isSeekingDeposits }: Props) {
 
 /** Only the reserve can tell whether words that have no cash own nothing. */
 function NoCash({ wallet }: Pick<Props, "wallet">) {
-  const { sum } = useAccounts(wallet, false);
+  const sum = useWorthAtReserve(wallet, false);
   if (sum === undefined) return null;
   return (
     <p class="notice wait">

@@ -4,14 +4,14 @@ import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import type { Props } from "../app.tsx";
 import { useTask } from "../hooks.ts";
-import { useAccounts } from "../parts/accounts.tsx";
+import { useWorthAtReserve } from "../parts/accounts.tsx";
 import { WordsField } from "../parts/fields.tsx";
 import { Form, Screen } from "../parts/layout.tsx";
 import { figure } from "../wording.ts";
 
 export function OtherWords({ wallet, join, isEmpty, windDown }: Props): VNode {
   const [words, setWords] = useState("");
-  const [task, { sum }] = [useTask(), useAccounts(wallet, true)];
+  const [task, sum] = [useTask(), useWorthAtReserve(wallet, true)];
   const restore = async () => {
     await join((await wallet.backup()).invite, words);
     task.go("", "replace");

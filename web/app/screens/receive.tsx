@@ -9,7 +9,12 @@ import { Qr } from "../parts/qr.tsx";
 import { ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
 import { figure, gains } from "../wording.ts";
 
-export function Receive(props: Props) {
+/** Whether a link's `route` is a token, as that of a shop's refund is. */
+export function isToken(route: string): boolean {
+  return /^hm(token|locked)1/i.test(route);
+}
+
+export function Receive(props: Props & { token?: string }) {
   return (
     <Screen title="Receive">
       <a class="card choice" href="#ask">
@@ -31,8 +36,9 @@ export function Receive(props: Props) {
 }
 
 /** With a `request`, the token is held against that. */
-export function TakeToken({ wallet, operations, request }: Props & { request?: string }) {
-  const [token, setToken] = useState("");
+export function TakeToken(props: Props & { request?: string; token?: string }) {
+  const { wallet, operations, request } = props;
+  const [token, setToken] = useState(props.token ?? "");
   const [isUpdated, setIsUpdated] = useState(false);
   const [review, recovery] = [useReview(), useReview()];
   const { task } = review;

@@ -4,6 +4,7 @@ import type { Join } from "../app.tsx";
 import { go, useTask } from "../hooks.ts";
 import { CodeField, WordsField } from "../parts/fields.tsx";
 import { Form } from "../parts/layout.tsx";
+import { isToken } from "./receive.tsx";
 
 export function Welcome(props: { route: string; join: Join }) {
   const link = InviteText.matches(props.route) ? props.route : "";
@@ -24,6 +25,12 @@ export function Welcome(props: { route: string; join: Join }) {
         <p class="notice wait">
           This link asks for a payment, but this browser has no wallet. If yours is in another
           browser, paste the link there, under Send.
+        </p>
+      )}
+      {isToken(props.route) && (
+        <p class="notice wait">
+          This link has a payment for you, but this browser has no wallet. Open the link again once
+          it has one, or paste it under Receive in the browser that has yours.
         </p>
       )}
       <Form

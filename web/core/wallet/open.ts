@@ -8,6 +8,7 @@ import { Federation } from "../protocol/federation.ts";
 import { findAll } from "../protocol/pasted.ts";
 import { InviteText } from "../protocol/text.ts";
 import { holdingsOf } from "./operations/accounts.ts";
+import { waitingCashOuts } from "./operations/bank.ts";
 import { contextOf, type Options } from "./context.ts";
 import { drawSeries } from "./operations/counters.ts";
 import { shareLinks } from "./store/past.ts";
@@ -24,7 +25,7 @@ export interface JoinOptions extends Options {
   words?: string;
   /** A restore whose fee is higher stops as `offered`, until `approve`. */
   feeMax?: bigint;
-  /** A wallet with other words makes way for these and is forgotten, if it is empty, and so are its accounts at the reserve. */
+  /** A wallet with other words makes way for these and is forgotten, if it is empty, and nothing of theirs is at the reserve. */
   replacesEmpty?: boolean;
 }
 
@@ -59,8 +60,9 @@ export async function join(
     isEmpty(former.purse)
   ) {
     const { purse } = former;
-    const holdings = await holdingsOf(contextOf(store, purse, mint, options), purse);
-    if (holdings.some(({ amount }) => amount > 0n)) throw new Problem(Code.otherWords, AT_RESERVE);
+    const context = contextOf(store, purse, mint, options);
+    const all = [...(await holdingsOf(context, purse)), ...(await waitingCashOuts(context, true))];
+    if (all.some(({ amount }) => amount > 0n)) throw new Problem(Code.otherWords, AT_RESERVE);
   }
 
   await new Vault(store).replace((stored) => {

@@ -46,7 +46,9 @@ export async function enrol(context: Context, typed?: BankAccount): Promise<Enro
   const account = cash_out?.account ?? counter;
   if (!cashOutAt(await context.store.read(), account))
     await context.store.update((purse) => {
-      purse.cashOuts = [...(purse.cashOuts ?? []), { account, payee }].slice(-CASH_OUTS_MAX);
+      // Another device may have left cash at the counter.
+      const known = payee ? { account, payee } : { account, payee, isWaiting: true };
+      purse.cashOuts = [...(purse.cashOuts ?? []), known].slice(-CASH_OUTS_MAX);
     });
   const cashOut = AccountText.format(account);
   return { reference, bank: bank ?? undefined, cashOut, payee: cash_out?.payee, step };
@@ -76,11 +78,13 @@ export async function checkCashOuts(context: Context): Promise<void> {
   }
 }
 
-/** Unless it `isThorough`, it asks only about the addresses that this device has paid and has not seen empty. */
-export async function waitingCashOuts(
-  { store, reserve }: Context,
-  isThorough: boolean,
-): Promise<CashOut[]> {
+/** Unless it `isThorough`, it asks only about the addresses that may have been paid, and that it has not seen empty since. */
+export async function waitingCashOuts(context: Context, isThorough: boolean): Promise<CashOut[]> {
+  const { store, reserve } = context;
+  const purse = await store.read();
+  const isRestored = purse.operations.some(({ kind }) => kind === "restore");
+  if ((isThorough || isRestored) && !purse.cashOuts?.some(({ payee }) => !payee))
+    await enrol(context);
   const { cashOuts = [] } = await store.read();
   const asked = cashOuts.filter(({ isWaiting, payee }) => isWaiting || (isThorough && !payee));
   if (asked.length === 0) return [];

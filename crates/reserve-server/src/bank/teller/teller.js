@@ -31,12 +31,15 @@ let proposed;
 let unseen = [];
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let unready;
+/** Ends the question about the member and the amount that were in the form at the last press. */
+let asking = new AbortController();
 
 /**
  * @param {string} screen
  * @param {string[]} buttons Those of an entry that are shown.
  */
 function show(screen, ...buttons) {
+  asking.abort();
   for (const id of ["sign-in", "counter", "entry"]) element(id).hidden = id !== screen;
   const all = ["confirm", "back", "next"].map(element);
   for (const it of all) Object.assign(it, { hidden: !buttons.includes(it.id), disabled: true });
@@ -50,10 +53,11 @@ function complain(text) {
 }
 
 /**
- * Asks until the reserve has answered.
+ * Asks until the reserve has answered, or the answer is `unwanted`.
  * @param {object} task
+ * @param {AbortSignal} [unwanted]
  */
-async function call(task) {
+async function call(task, unwanted) {
   const headers = { "content-type": "application/json" };
   const body = JSON.stringify({ key: localStorage.getItem("teller-key") ?? "", ...task });
   for (;;) {
@@ -61,6 +65,7 @@ async function call(task) {
     const answer = await fetch("teller", { method: "POST", headers, body, signal })
       .then((it) => it.json())
       .catch(() => ({ message: "the reserve is not answering" }));
+    if (unwanted?.aborted) return {};
     if (answer.teller !== undefined || answer.objection) {
       complain(answer.objection ?? "");
       if (answer.is_signed_out) show("sign-in");
@@ -81,8 +86,10 @@ async function propose(direction) {
     reference: element("reference").value.trim(),
     amount: element("amount").value.trim(),
   };
-  const { customer, amount } = await call(typed);
-  if (!customer || element("counter").hidden) return;
+  asking.abort();
+  asking = new AbortController();
+  const { customer, amount } = await call(typed, asking.signal);
+  if (!customer) return;
   if (direction === "debit" && !customer.is_covered)
     return complain(
       `the member has cashed out only ${customer.waiting}. Have them redeem "In cash"`,
@@ -181,6 +188,10 @@ element("sign-in").addEventListener("submit", (event) => {
 element("counter").addEventListener("submit", (event) => {
   event.preventDefault();
   void propose(event.submitter?.getAttribute("value") === "debit" ? "debit" : "credit");
+});
+element("counter").addEventListener("input", () => {
+  asking.abort();
+  complain("");
 });
 element("confirm").addEventListener("click", () => {
   if (!proposed) return;
