@@ -584,5 +584,19 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1460](bug-1460-import-builds-temporary-tables.md): an import took three times the CPU of release 0.5. **Partly mended.**
 - [1470](bug-1470-abort-of-an-ended-transaction.md): the web wallet aborted a transaction that the browser had ended.
 - [1480](bug-1480-full-link-collapses-a-gateway.md): a crowd that fills a gateway's link collapses it. **Open.**
-- [1481](bug-1481-slower-tail-with-two-bad.md): with two bad guardians, the slowest requests take longer than in release 0.5. **Open.**
+- [1481](bug-1481-slower-tail-with-two-bad.md): with two bad guardians, the slowest requests seemed to take longer than in release 0.5. **Not confirmed.**
 - [1482](bug-1482-thin-links-answer-late.md): a burst on thin links is answered too late. **Open.**
+- [1483](bug-1483-one-address-holds-every-place.md): one address could hold every place at the door.
+- [1484](bug-1484-flood-behind-a-proxy.md): behind a named proxy, one caller had the other members turned away.
+- [1485](bug-1485-slow-line-dials-twice.md): on a slow line without HTTP/2, the wallet took a sound mint for silent.
+- [1486](bug-1486-second-address-is-never-tried.md): a gateway's second address was never tried.
+- [1487](bug-1487-goaway-goes-to-the-guardians.md): an orderly end of an HTTP/2 connection sent a payment to the guardians.
+- [1488](bug-1488-socks-proxy-at-port-80.md): a SOCKS proxy with no port was called at port 80.
+- [1490](bug-1490-cash-at-the-counter-is-forgotten.md): the web wallet called words empty whose cash waited at the counter.
+- [1491](bug-1491-teller-is-asked-about-the-last-member.md): the teller's page asked about an earlier member.
+- [1492](bug-1492-refund-link-opens-nothing.md): a refund's link opened nothing.
+- [1493](bug-1493-old-names-of-time-zones.md): the till had no takings in a time zone with an old name.
+- [1494](bug-1494-formula-after-a-semicolon.md): the web wallet's history file let a formula through after a semicolon.
+- [1495](bug-1495-double-tap-removes-a-request.md): a double tap removed a half-paid sale from the open requests.
+- [1496](bug-1496-damaged-definitions.md): a backup whose tables had damaged definitions passed for sound.
+- [1497](bug-1497-seated-newcomer-does-not-serve.md): `setup join` took its seat and then ended.
