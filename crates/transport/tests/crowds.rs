@@ -268,11 +268,11 @@ async fn paying_a_long_queue_leaves_time_for_other_work() {
     let second = Duration::from_secs(1);
     let budget = Budget::new(Size { per_second: second, burst: second }, Duration::default);
     let allowance = budget.allowance([10, 0, 0, 1].into());
-    let prices = [second; 2].into_iter().chain([Duration::from_nanos(1); 1_000]);
+    let prices = [second].into_iter().chain([Duration::from_nanos(1); 1_000]);
     let mut payments = Vec::from_iter(prices.map(|it| Box::pin(allowance.pay(it))));
     payments.retain_mut(|it| it.now_or_never().is_none());
     budget.top_up(second);
-    assert_eq!(budget.waiting(), 1_001);
+    assert_eq!(budget.waiting(), 1_000);
     assert!(budget.run(tokio::time::sleep).now_or_never().is_none());
     assert!((500..1_000).contains(&budget.waiting()), "{} wait", budget.waiting());
 }
