@@ -6,6 +6,11 @@
 //! New keys are the sum of t dealings. In a resharing each dealer's secret is its own share, and the
 //! sum has their Lagrange weights, so the key stays (Desmedt and Jajodia, "Redistributing Secret
 //! Shares to New Access Structures and Its Applications", 1997).
+//!
+//! The last dealer has seen the other dealings. It can cancel the share of a seat in the sum, which
+//! leaves that seat no key, and if the seat is a cheat's then nothing in the dealing is false. Such
+//! a sum is *tilted*: each seat's share gains its number times a hash of all the dealings. That
+//! changes neither the mint's keys nor what anybody knows, and no dealer can aim at the result.
 
 use std::{array, iter::once, sync::Arc};
 
@@ -35,6 +40,8 @@ pub struct Commitments {
     points: Vec<Vec<G2>>,
     /// The dealer, if it is of a resharing.
     resharer: Option<GuardianId>,
+    /// Of the dealing.
+    digest: Digest,
 }
 
 /// Proof that a dealer has cheated.
@@ -71,15 +78,26 @@ pub fn reshare(
 fn share(
     federation: &Federation,
     attempt: Digest,
-    (dealer, identity): (GuardianId, &SigningKey),
+    dealer: (GuardianId, &SigningKey),
     (secrets, reshares): (Scalars, Option<Resharing>),
+    rng: &mut impl CryptoRng,
+) -> Option<Dealing> {
+    let t = Committee::of(Resharing::recipients(&reshares, federation).len()).quorum();
+    let draw = |secret| once(secret).chain((1..t).map(|_| Scalar::random(&mut *rng))).collect();
+    let polynomials = secrets.0.map(draw);
+    share_polynomials(federation, attempt, dealer, (polynomials, reshares), rng)
+}
+
+pub(super) fn share_polynomials(
+    federation: &Federation,
+    attempt: Digest,
+    (dealer, identity): (GuardianId, &SigningKey),
+    (polynomials, reshares): ([Vec<Scalar>; DENOMINATIONS], Option<Resharing>),
     rng: &mut impl CryptoRng,
 ) -> Option<Dealing> {
     let recipients = Resharing::recipients(&reshares, federation);
     let (n, t) = (recipients.len(), Committee::of(recipients.len()).quorum());
-    let values = secrets.0.map(|secret| {
-        extend(once(secret).chain((1..t).map(|_| Scalar::random(&mut *rng))).collect(), n + 1)
-    });
+    let values = polynomials.map(|it| extend(it, n + 1));
     let commitments = Vec::from_iter(values.iter().flat_map(|it| &it[..t]).map(commit));
 
     let nonce = Scalar::random(&mut *rng);
@@ -108,11 +126,25 @@ fn share(
     Some(Dealing { body, signatures })
 }
 
-/// The shares that `dealings` add up to for a guardian. It must check them against the keyset.
+/// The shares that `dealings` add up to for a guardian, if the keyset says that they `are_true`.
 pub fn open(
     dealings: &[Arc<Dealing>],
-    (me, identity): (GuardianId, &SigningKey),
+    owner @ (me, _): (GuardianId, &SigningKey),
+    are_true: impl Fn(&[SecretKey]) -> bool,
 ) -> Option<Vec<SecretKey>> {
+    let slope = slope(dealings.iter().map(|it| it.body.digest()));
+    let tilt = slope * &Scalar::from_u64(me.index() as u64 + 1);
+    let with = |added: Scalar| {
+        let shares = add_up(dealings, owner)?.plus(&Scalars(array::from_fn(|_| added.clone())));
+        shares.into_keys().filter(|it| are_true(it))
+    };
+    with(Scalar::zero()).or_else(|| with(tilt))
+}
+
+pub(super) fn add_up(
+    dealings: &[Arc<Dealing>],
+    (me, identity): (GuardianId, &SigningKey),
+) -> Option<Scalars> {
     let dealers = Vec::from_iter(dealings.iter().map(|it| it.body.dealer));
     let add = |sum: Scalars, dealing: &Arc<Dealing>| {
         let DealingBody { reshares, dealer, ephemeral, .. } = &dealing.body;
@@ -120,7 +152,14 @@ pub fn open(
         let weight = reshares.as_ref().map_or(Scalar::one(), |_| weight(*dealer, &dealers, None));
         Some(sum.plus(&shares.times(&weight)))
     };
-    dealings.iter().try_fold(Scalars::zero(), add)?.into_keys()
+    dealings.iter().try_fold(Scalars::zero(), add)
+}
+
+/// What a tilted sum adds from each seat to the next.
+fn slope(dealings: impl Iterator<Item = Digest>) -> Scalar {
+    let mut dealings = Vec::from_iter(dealings);
+    dealings.sort_unstable();
+    Scalar::map(b"harbormint/1/tilt", &encode(&dealings))
 }
 
 /// The public keys that the dealings of one attempt add up to.
@@ -133,13 +172,26 @@ pub fn keyset<'a>(all: impl Iterator<Item = &'a Commitments> + Clone) -> KeysetS
         let terms = all.iter().map(|(it, weight)| {
             weight.iter().fold(it.points[key][at], |point, weight| point * weight)
         });
-        EncodedKey(terms.fold(G2::zero(), |sum, it| sum + &it).encode_fixed())
+        terms.fold(G2::zero(), |sum, it| sum + &it)
     };
-    let keys = |key| DenominationKeys {
-        mint: sum(key, 0),
-        shares: (1..=n).map(|at| sum(key, at)).collect(),
+    let points = |key| Vec::from_iter((0..=n).map(|at| sum(key, at)));
+    let mut sums = Vec::from_iter((0..DENOMINATIONS).map(points));
+    if sums.iter().any(|points| points[1..].contains(&G2::zero())) {
+        let step = G2::generator() * &slope(all.iter().map(|(it, _)| it.digest));
+        for points in &mut sums {
+            let mut tilt = G2::zero();
+            for point in &mut points[1..] {
+                tilt += &step;
+                *point += &tilt;
+            }
+        }
+    }
+    let encoded = |point: &G2| EncodedKey(point.encode_fixed());
+    let keys = |points: &Vec<G2>| DenominationKeys {
+        mint: encoded(&points[0]),
+        shares: points[1..].iter().map(encoded).collect(),
     };
-    KeysetSpec { suite: Suite::Bls12381G1, denominations: (0..DENOMINATIONS).map(keys).collect() }
+    KeysetSpec { suite: Suite::Bls12381G1, denominations: sums.iter().map(keys).collect() }
 }
 
 impl Commitments {
@@ -166,8 +218,11 @@ impl Commitments {
         let challenge = challenge(*attempt, *dealer, commitments, nonce);
         let weighed = points.iter().fold(G2::zero(), |sum, it| (sum + &it[0]) * &challenge);
         let resharer = reshares.as_ref().map(|_| *dealer);
-        (G2::generator() * &scalar(response)? == weighed + &point(nonce)?)
-            .then_some(Self { points, resharer })
+        (G2::generator() * &scalar(response)? == weighed + &point(nonce)?).then(|| Self {
+            points,
+            resharer,
+            digest: dealing.body.digest(),
+        })
     }
 
     /// Whether `dealing`, whose these are, has true shares for the recipient with this `secret`.

@@ -1,5 +1,7 @@
 use std::sync::{Arc, LazyLock};
 
+use commonware_cryptography::bls12381::primitives::group::Scalar;
+use commonware_math::algebra::Random;
 use harbormint_crypto::{
     agreement::Disclosure,
     bls::{self, EncodedKey, PublicKey, SecretKey},
@@ -52,8 +54,8 @@ fn culprit(dealing: &Arc<Dealing>, accuser_and_key: Option<(u8, u8)>) -> Option<
 
 #[test]
 fn five_dealings_give_all_seven_their_shares_of_keys_that_take_five() {
-    assert!((0..7).all(|id| are_shares_of(id, &open(&DEALINGS, guardian(id)).unwrap())));
-    assert!(!are_shares_of(1, &open(&DEALINGS, (GuardianId(1), guardian(2).1)).unwrap()));
+    assert!((0..7).all(|id| are_shares_of(id, &open(&DEALINGS, guardian(id), |_| true).unwrap())));
+    assert!(!are_shares_of(1, &open(&DEALINGS, (GuardianId(1), guardian(2).1), |_| true).unwrap()));
     let decode = |key: &EncodedKey| PublicKey::decode(key).unwrap();
     for keys in &SPEC.denominations {
         assert!(bls::is_sharing(
@@ -101,7 +103,8 @@ fn any_five_repair_a_share_and_one_false_piece_shows() {
             recipient: guardian(1).1.public(),
             helpers: &helpers,
         };
-        let piece = |id| repair.piece(guardian(id), &open(&DEALINGS, guardian(id)).unwrap());
+        let piece =
+            |id| repair.piece(guardian(id), &open(&DEALINGS, guardian(id), |_| true).unwrap());
         let mut pieces = Vec::from_iter((0..7).map(piece));
         let join = |pieces: &[Option<_>], key| repair.join(key, |it| pieces[it.index()].as_ref());
         assert!(are_shares_of(1, &join(&pieces, guardian(1).1).unwrap()));
@@ -124,6 +127,41 @@ fn nobody_helps_in_a_repair_by_fewer_than_five() {
             recipient: guardian(1).1.public(),
             helpers,
         };
-        assert_eq!(repair.piece(guardian(0), &open(&DEALINGS, guardian(0)).unwrap()), None);
+        assert_eq!(
+            repair.piece(guardian(0), &open(&DEALINGS, guardian(0), |_| true).unwrap()),
+            None
+        );
+    }
+}
+
+/// Guardian 1 deals last, and cancels what the others have dealt to its accomplice, guardian 3.
+#[test]
+fn a_cheat_that_deals_last_cannot_make_the_sum_useless() {
+    let (federation, rng) = (&MINT.federation, &mut ChaCha20Rng::seed_from_u64(2));
+    let honest = |id| deal(federation, Digest([1; 32]), guardian(id), rng).unwrap().into();
+    let mut dealings = Vec::from([6, 0, 2, 5].map(honest));
+    let aimed = dealing::add_up(&dealings, guardian(3)).unwrap().0.map(|share| {
+        let mut values = Vec::from_iter((0..5).map(|_| Scalar::random(&mut *rng)));
+        values[4] = -share;
+        values
+    });
+    let last =
+        dealing::share_polynomials(federation, Digest([1; 32]), guardian(1), (aimed, None), rng);
+    dealings.push(last.unwrap().into());
+    assert!((0..7).all(|id| culprit(&dealings[4], Some((id, id))).is_none()));
+
+    // Guardians check dealings in another order than the ledger's.
+    let public = dealings.iter().rev().map(|it| Commitments::of(it, federation).unwrap());
+    let spec = keyset(Vec::from_iter(public).iter());
+    assert!(federation.could_add(&spec), "the sum is useless");
+    for id in 0..7 {
+        let keys = || spec.denominations.iter().map(|keys| keys.shares[usize::from(id)]);
+        let are_true = |it: &[SecretKey]| it.iter().map(|it| it.public().encode()).eq(keys());
+        assert!(open(&dealings, guardian(id), are_true).is_some());
+    }
+    let decode = |key: &EncodedKey| PublicKey::decode(key).unwrap();
+    for keys in &spec.denominations {
+        let shares = Vec::from_iter(keys.shares.iter().map(decode));
+        assert!(bls::is_sharing(&decode(&keys.mint), &shares, 5));
     }
 }

@@ -72,15 +72,15 @@ impl Keyring {
 
     fn open(&self, id: KeysetId, sharing: &Sharing) -> Option<Vec<SecretKey>> {
         let (federation, asker) = (&*self.federation, self.me);
-        let are_true = |shares: &Vec<SecretKey>| federation.are_shares(id, asker, shares);
-        rotation::open(&sharing.dealings, self.owner()).filter(are_true).or_else(|| {
+        let are_true = |shares: &[SecretKey]| federation.are_shares(id, asker, shares);
+        rotation::open(&sharing.dealings, self.owner(), are_true).or_else(|| {
             let asked = sharing.repairs.get(&asker)?;
             let (federation, recipient) =
                 (&federation.under_roster(asked.roster)?, self.keys.identity.public());
             let repair =
                 Repair { federation, keyset: id, asker, recipient, helpers: &asked.helpers };
             let piece_of = |helper| asked.pieces.get(&helper).map(Arc::as_ref);
-            repair.join(&self.keys.identity, piece_of).filter(are_true)
+            repair.join(&self.keys.identity, piece_of).filter(|it| are_true(it))
         })
     }
 }

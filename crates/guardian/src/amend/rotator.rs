@@ -159,7 +159,7 @@ impl Attempt {
                     };
                     is_usable.then(|| Arc::new(sum))
                 });
-                // A cheat can aim at a useless sum, and the order of the dealings does not show who did.
+                // No cheat can aim at a useless sum. It takes honest dealers that repeat their secrets.
                 Some((sum.clone().map_or(Proposal::DealAgain, Proposal::Announce), 0))
             }
         }

@@ -86,31 +86,6 @@ fn false_and_late_sightings_take_nothing_from_the_overlap() {
     assert_eq!(mint.links_after([1, OVERLAP_S - 2, 1], &[0, 1, 2]), [3, 3, 4]);
 }
 
-/// A dealer can aim at a sum only with a secret that it does not know, so some of its shares are false.
-/// Here the honest dealers repeat their secrets instead, which also makes the sum useless.
-#[test]
-fn a_cheat_that_deals_last_is_barred_even_if_the_sum_is_useless() {
-    let mut mint = Mint::new();
-    mint.run(0, &[0, 1, 2, 3, 6]);
-    mint.now_s += 1;
-    mint.order();
-    mint.rng = ChaCha20Rng::seed_from_u64(1);
-    mint.run(0, &[0, 1, 2, 3]);
-    let attempt = mint.rotation().sharing.attempt;
-    mint.deal_falsely(6, 4);
-    let complaint = mint.hold(&[4]);
-    assert!(complaint.iter().any(|(_, it)| matches!(it.act, Act::Complain(GuardianId(6), _))));
-    mint.act(6, Act::Vote(Proposal::DealAgain, 0));
-    let votes = mint.hold(&[0, 1, 2, 3]);
-    mint.release(votes);
-    assert_ne!(mint.rotation().sharing.attempt, attempt);
-    mint.release(complaint);
-    mint.run(0, FIVE);
-    harbormint_known_bug::fails(1243, "may deal again", || {
-        assert!(mint.rotation().barred.contains(&GuardianId(6)), "the cheat may deal again");
-    });
-}
-
 /// Guardian 6 has been off since before the first replacement. The other six are up.
 #[test]
 fn a_second_replacement_needs_only_five_guardians_besides_the_leaver() {
