@@ -314,6 +314,17 @@ mod tests {
 
     use super::*;
 
+    fn block_100() -> Need {
+        Need {
+            item: Item::Block(Digest::default()),
+            above: 0,
+            stretch_above: None,
+            source: Source::Height(100),
+            vouched: true,
+            grace: Duration::ZERO,
+        }
+    }
+
     /// Who is asked for more items of block 100 than all windows hold. Peers 1 to 6 have committed
     /// these heights, and none answers.
     fn asked(heights: [u64; 6], failed: Option<u8>) -> BTreeSet<u8> {
@@ -323,14 +334,7 @@ mod tests {
         for (peer, committed_height) in (1..).zip(heights) {
             peers.record(peer, Report { committed_height, ..Report::default() }, now);
         }
-        let need = Need {
-            item: Item::Block(Digest::default()),
-            above: 0,
-            stretch_above: None,
-            source: Source::Height(100),
-            vouched: true,
-            grace: Duration::ZERO,
-        };
+        let need = block_100();
         let request = Request { need, due: now, asked: failed, coming_above: None };
         BTreeSet::from_iter(std::iter::from_fn(|| {
             let peer = fetcher.choose(&request, &[0; 7], &peers, timeout, now)?;
@@ -348,14 +352,7 @@ mod tests {
     fn a_peer_that_was_asked_in_vain_is_asked_again_once_it_has_the_block() {
         let (mut fetcher, timeout) = (Fetcher::new(4), Duration::from_millis(300));
         fetcher.congestion.timeout = timeout;
-        let need = Need {
-            item: Item::Block(Digest::default()),
-            above: 0,
-            stretch_above: None,
-            source: Source::Height(100),
-            vouched: true,
-            grace: Duration::ZERO,
-        };
+        let need = block_100();
         let mut now = SystemTime::UNIX_EPOCH;
         for _ in 0..8 {
             fetcher.congestion.ask(0, need, now);
