@@ -388,7 +388,8 @@ impl<E: Runtime> Files<E> {
             }
         }
         let chunk_hashes = chunk_hashes.to_vec();
-        *file.remnant.lock() = Some(Arc::new(Remnant { descriptor, len, chunk_hashes }));
+        let remnant = Remnant { descriptor, len, chunk_hashes, is_list_sound: true };
+        *file.remnant.lock() = Some(Arc::new(remnant));
         Ok(Some((new, lacking)))
     }
 
@@ -508,9 +509,11 @@ impl<E: Runtime> Files<E> {
                 self.adopt(file, segment);
                 return Ok(true);
             }
-            if are_hashes_sound {
-                let chunk_hashes = hashes.as_chunks().0.to_vec();
-                *file.remnant.lock() = Some(Arc::new(Remnant { descriptor, len, chunk_hashes }));
+            if are_hashes_sound || file.chunk_hashes().is_none() {
+                let (chunk_hashes, is_list_sound) =
+                    (hashes.as_chunks().0.to_vec(), are_hashes_sound);
+                let remnant = Remnant { descriptor, len, chunk_hashes, is_list_sound };
+                *file.remnant.lock() = Some(Arc::new(remnant));
             }
         }
         if let Some(segment) = file.segment() {
@@ -631,7 +634,8 @@ impl<E: Runtime> File<E> {
     /// The hashes of its chunks, if they are known.
     pub fn chunk_hashes(&self) -> Option<Vec<Hash>> {
         let of_segment = self.segment().map(|segment| segment.chunk_hashes.clone());
-        of_segment.or_else(|| Some(self.remnant()?.chunk_hashes.clone()))
+        of_segment
+            .or_else(|| Some(self.remnant().filter(|it| it.is_list_sound)?.chunk_hashes.clone()))
     }
 
     pub fn remnant(&self) -> Option<Arc<Remnant<E>>> {

@@ -52,7 +52,10 @@ pub(super) async fn run<E: Runtime, S: Sender>(
 async fn read<E: Runtime>(files: &Files<E>, part: Part) -> Option<Chunk> {
     let file = files.offer(&part.file).await?;
     let Some(number) = part.chunk else {
-        return Some(Chunk::Sound(file.chunk_hashes()?.concat().into()));
+        return Some(match file.chunk_hashes() {
+            Some(sound) => Chunk::Sound(sound.concat().into()),
+            None => Chunk::Corrupt(file.remnant()?.chunk_hashes.concat().into()),
+        });
     };
     let (segment, remnant) = (file.segment(), file.remnant());
     // It must not keep the file from being removed.

@@ -73,7 +73,7 @@ struct Wanted<'a, P> {
     part: Part,
 }
 
-/// Our own copy of the chunk that is wanted.
+/// Our own copy of the part that is wanted.
 pub(super) struct CorruptCopy {
     pub bytes: Bytes,
     /// The donors' rotten copies, once half of them have had no sound one, which cheats alone are
@@ -173,7 +173,7 @@ impl<E: Clock, S: Sender> Donors<E, S> {
                 },
                 (donor, asked_at, answer) = next_or_never(&mut overdue) => {
                     let right = match answer {
-                        Ok(Some(Chunk::Sound(bytes))) if is_right(&bytes) => Some(bytes),
+                        Ok(Some(Chunk::Sound(bytes) | Chunk::Corrupt(bytes))) if is_right(&bytes) => Some(bytes),
                         Ok(Some(Chunk::Corrupt(copy))) => mend(donor, Some(copy)),
                         Ok(None) => mend(donor, None),
                         _ => None,
@@ -235,7 +235,8 @@ impl<E: Clock, S: Sender> Donors<E, S> {
             () = self.clock.sleep(patience) => return Answer::Overdue(asked_at, answer),
         };
         match answer {
-            Ok(Some(Chunk::Sound(bytes))) if is_right(&bytes) => {
+            // A donor whose list of hashes is damaged may take a sound chunk for rotten.
+            Ok(Some(Chunk::Sound(bytes) | Chunk::Corrupt(bytes))) if is_right(&bytes) => {
                 self.answered(donor, asked_at);
                 if self.clock.current() <= asked_at + PROMPT_ANSWER {
                     slot.resize(1);

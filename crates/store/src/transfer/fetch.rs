@@ -14,7 +14,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedMutexGuard, Semaphore, watch};
 
 use super::donors::{CorruptCopy, Donors};
-use super::repair::mend;
+use super::repair::{mend, mend_list};
 use super::wire::Part;
 use crate::files::{File, Lacking};
 use crate::limits::{ASK_AGAIN_AFTER, CHUNK_BYTES, FETCH_CHUNKS_MAX, FETCH_FILES_MAX};
@@ -120,7 +120,6 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
         count: &(impl Fn(u64) + Sync),
     ) -> Result<(), Error> {
         let part = |chunk| Part { file: wanted.hash, chunk };
-        let is_right = |bytes: &[u8]| segment::file_hash(bytes) == wanted.hash;
         let known = match file.chunk_hashes() {
             None if self.files.is_set_aside(wanted.hash).await? => {
                 let turn = turn.clone();
@@ -134,7 +133,7 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
         };
         let hashes = &match known {
             Some(hashes) => hashes,
-            None => self.donors.get(part(None), None, is_right).await.as_chunks().0.to_vec(),
+            None => self.list(wanted, file).await?.as_chunks().0.to_vec(),
         };
 
         let (file, expected) = (file.clone(), hashes.clone());
@@ -159,6 +158,21 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
             segment::write_chunk(blob, number, chunk).await.map(|()| count(len))
         };
         stream::iter(lacking).map(Ok).try_for_each_concurrent(FETCH_CHUNKS_MAX, fetch_chunk).await
+    }
+
+    /// The file's list of hashes from the donors, or from what is left of it there and here.
+    async fn list(&self, wanted: SegmentRef, file: &File<E>) -> Result<Bytes, Error> {
+        let part = Part { file: wanted.hash, chunk: None };
+        let is_right = |bytes: &[u8]| segment::file_hash(bytes) == wanted.hash;
+        let Some(remnant) = file.remnant() else {
+            return Ok(self.donors.get(part, None, is_right).await);
+        };
+        let bytes = remnant.stored_list(wanted.len).await;
+        let own = CorruptCopy { bytes, others: watch::Sender::default() };
+        select! {
+            given = self.donors.get(part, Some(&own), is_right) => Ok(given),
+            found = mend_list(&self.files, &self.searches, (&own, remnant), wanted) => found,
+        }
     }
 
     /// A chunk from the donors, or from what is left of it there and in our `own` rotten copy.

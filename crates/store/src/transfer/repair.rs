@@ -1,10 +1,11 @@
-//! Makes a sound chunk of rotten copies, while more of them come.
+//! Makes a sound chunk or list of hashes of rotten copies, while more of them come.
 //!
 //! A vote is quick, and a search takes seconds of a core. So no vote waits for a search, and each
 //! new copy puts off the search among the earlier ones. That is taken up again if the newer one
 //! fails, since one more copy can make a splice too long.
 
 use std::collections::{BTreeMap, HashSet};
+use std::slice;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,8 +15,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::donors::CorruptCopy;
 use crate::limits::PAGE_BYTES;
+use crate::remnant::Remnant;
 use crate::splice::splice;
-use crate::{Error, Files, Hash, Runtime, chunk, segment};
+use crate::{Error, Files, Hash, Runtime, SegmentRef, chunk, segment};
 
 /// Ends only if what the others make of our copy is right, if one of those two is right but for a
 /// flipped bit that all share, or if pieces of the copies make up the chunk.
@@ -54,6 +56,45 @@ pub(super) async fn mend<E: Runtime>(
             changed = others.changed() => changed.expect("`own` holds the sender"),
         }
         untried.extend(others.borrow_and_update().clone());
+    }
+}
+
+/// Ends only if the copies of a file's list of hashes make up the right one. What our own pages
+/// give counts as one more copy.
+pub(super) async fn mend_list<E: Runtime>(
+    files: &Files<E>,
+    searches: &Arc<Semaphore>,
+    (own, remnant): (&CorruptCopy, Arc<Remnant<E>>),
+    SegmentRef { hash, len, .. }: SegmentRef,
+) -> Result<Bytes, Error> {
+    let mut others = own.others.subscribe();
+    others.wait_for(Option::is_some).await.expect("`own` holds the sender");
+    let computed = files.offload(|_| async move { Ok(remnant.computed_list(len).await) }).await?;
+    loop {
+        let copies = others.borrow_and_update().clone().unwrap_or_default();
+        let turn = searches.clone().acquire_owned().await.expect("it is never closed");
+        let (stored, computed) = (own.bytes.clone(), computed.clone());
+        let search = |_| async move {
+            // This goes on if the search is dropped, and the next search must wait for it.
+            let _turn = turn;
+            let is_right = |list: &[u8]| segment::file_hash(list) == hash;
+            let voted = chunk::outvoted(&stored, &copies);
+            // With each donor alone, so that a cheat's copy spoils nothing.
+            let pairs = [&stored, &computed].into_iter().flat_map(|ours| {
+                [&computed, &voted].into_iter().chain(&copies).map(move |other| (ours, other))
+            });
+            let mut spliced =
+                pairs.filter_map(|(ours, other)| splice(ours, slice::from_ref(other), is_right));
+            Ok([&computed, &voted]
+                .into_iter()
+                .find(|it| is_right(it))
+                .cloned()
+                .or_else(|| spliced.next()))
+        };
+        if let Some(sound) = files.offload(search).await? {
+            return Ok(sound);
+        }
+        others.changed().await.expect("`own` holds the sender");
     }
 }
 

@@ -83,7 +83,11 @@ fn copies_whose_lists_of_hashes_are_all_damaged_are_combined() {
         bytes[bytes.len() - AT] ^= 1;
     }
     assert!(is_repaired(true, |it| spoil::<1>(it), |it| it[200] ^= 0xff));
-    harbormint_known_bug::fails(874, "not mended", || {
-        assert!(is_repaired(true, |it| spoil::<1>(it), |it| spoil::<2>(it)), "not mended");
-    });
+    assert!(is_repaired(true, |it| spoil::<1>(it), |it| spoil::<2>(it)));
+}
+
+#[test]
+fn a_copy_that_has_lost_the_end_of_its_list_needs_no_donor() {
+    assert!(is_repaired(true, |it| it.truncate(it.len() - 1), Vec::clear));
+    assert!(is_repaired(true, |it| it.truncate(it.len() - 32), Vec::clear));
 }
