@@ -12,7 +12,7 @@ use bytes::Bytes;
 use harbormint_checkpoint::{Endorsement, digest};
 use harbormint_disk::Partition;
 use harbormint_ledger::BooksV0;
-use harbormint_ordering::{Frontier, blocks_of_version_0};
+use harbormint_ordering::Frontier;
 use harbormint_protocol::{Federation, LedgerKey, decode, hash};
 use harbormint_store::{Manifest, SegmentRef, entries_of};
 
@@ -55,8 +55,8 @@ impl Folder {
         Ok(self.files(Partition::CHECKPOINTS)?.values().filter_map(|it| certified(it)).collect())
     }
 
-    pub fn blocks(&self) -> Result<Vec<Block>> {
-        self.files(Partition::LOG).map(blocks_of_version_0)
+    pub fn log(&self) -> Result<BTreeMap<u64, Bytes>> {
+        self.files(Partition::LOG)
     }
 
     /// `None` if it is missing or damaged here.

@@ -8,10 +8,10 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
 use harbormint_ledger::BooksV0;
-use harbormint_ordering::Frontier;
+use harbormint_ordering::{Frontier, blocks_of_version_0};
 use harbormint_protocol::{Federation, LedgerKey, Request, RequestId, Verified, decode};
 
 use crate::folder::{Block, Checkpoint, Folder};
@@ -52,9 +52,9 @@ impl History {
         }
         let start = certified.into_iter().max_by_key(|it| it.epoch).unwrap_or(genesis);
 
-        let logs = folders.iter().map(Folder::blocks).collect::<Result<_>>()?;
+        let logs = blocks_of_version_0(folders.iter().map(Folder::log).collect::<Result<_>>()?);
         let (mut entries, mut end) = (Vec::new(), start.frontier.clone());
-        let absent = if accept_loss { 0 } else { federation.n().saturating_sub(folders.len()) };
+        let absent = (!accept_loss).then(|| federation.n().saturating_sub(folders.len()));
         for (frontier, payloads) in agreed_blocks(logs, end.height(), federation.f() + 1, absent)? {
             for payload in payloads.iter().filter(|payload| !payload.is_empty()) {
                 let batch = read_batch(federation, payload);
@@ -78,13 +78,13 @@ impl Entry {
     }
 }
 
-/// The blocks after the height `start` that at least `holders_min` logs have. Fails if the `absent`
-/// logs could add one.
+/// The blocks after the height `start` that at least `holders_min` logs have. Fails at a gap, or if the
+/// `absent` logs could add one. That is `None` if the loss of all from there on is accepted.
 fn agreed_blocks(
     logs: Vec<Vec<Block>>,
     start: u64,
     holders_min: usize,
-    absent: usize,
+    absent: Option<usize>,
 ) -> Result<Vec<Block>> {
     let mut by_height = BTreeMap::<_, Vec<_>>::new();
     for log in logs {
@@ -100,16 +100,21 @@ fn agreed_blocks(
         let Some(block) = held.next() else {
             let most = copies.iter().map(holders).max().unwrap_or(0);
             ensure!(
-                most + absent < holders_min,
+                absent.is_none_or(|absent| most + absent < holders_min),
                 "only {most} of these folders hold block {height}, which may have receipts: add the \
-                 other guardians' folders, or else `--accept-loss`"
+                 other guardians' folders, or else `--accept-loss` of it and all later ones"
             );
             continue;
         };
         ensure!(held.all(|it| it == block), "the folders hold two histories, at block {height}");
         let expected = start + agreed.len() as u64 + 1;
         if height != expected {
-            bail!("too few folders hold block {expected}, although later ones are final: add more");
+            ensure!(
+                absent.is_none(),
+                "too few folders hold block {expected}, although later ones are final: add more, \
+                 or else `--accept-loss` of it and all later ones"
+            );
+            break;
         }
         agreed.push(block.clone());
     }
@@ -130,10 +135,17 @@ mod tests {
 
     /// Of four logs, each is written as heights and payloads: "1a 2b".
     fn agree(logs: &[&'static str], start: u64) -> Result<String, String> {
+        agree_if(logs, start, Some(4 - logs.len()))
+    }
+
+    fn agree_if(
+        logs: &[&'static str],
+        start: u64,
+        absent: Option<usize>,
+    ) -> Result<String, String> {
         let block = |text: &'static str| {
             (Frontier::origin([0; 32], text[..1].parse().unwrap(), 4), vec![text[1..].into()])
         };
-        let absent = 4 - logs.len();
         let logs = logs.iter().map(|log| log.split_whitespace().map(block).collect()).collect();
         let blocks = agreed_blocks(logs, start, 2, absent).map_err(|error| error.to_string())?;
         Ok(blocks.iter().map(|(_, payloads)| char::from(payloads[0][0])).collect())
@@ -153,6 +165,11 @@ mod tests {
     #[test]
     fn a_block_that_an_absent_log_could_confirm_is_not_dropped() {
         assert!(agree(&["1a 2b", "1a", "1a"], 0).unwrap_err().contains("--accept-loss"));
+    }
+
+    #[test]
+    fn an_accepted_loss_ends_the_history_at_a_gap() {
+        assert_eq!(agree_if(&["1a 2b 3c", "1a 3c", ""], 0, None).unwrap(), "a");
     }
 
     #[test]
