@@ -13,7 +13,6 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from known_bug import fails
 from upgrade.make import FATES, FORMER_GATEWAY, FUNDS, OPEN_PRICE, PAID_PRICE
 from upgrade.mint import GATEWAY, GUARDIANS, HTTP, PATIENCE_S, RESERVE, SHOP, Mint, together, until
 from upgrade.wallets import (
@@ -99,17 +98,17 @@ class Upgrade(unittest.TestCase):
         with self.assertRaisesRegex(AssertionError, "no folder has a sound copy"):
             convert(mint, 1, old)
 
-    def test_a_conversion_that_accepts_a_loss_goes_past_a_rotten_batch(self) -> None:
+    def test_a_conversion_goes_past_a_rotten_batch_and_loses_nothing(self) -> None:
         mint = self.unpack("4fccf01")
         mint.start_reserve()
         five = set_aside(mint)[2:]
+        signature = convert(mint, 0, [*five, "--accept-loss"])
         # The bit is in a batch of block 47, which only three of the five folders hold.
         file = max((mint.folder / five[0]).glob("ordering-log/*"))
         rotten = bytearray(file.read_bytes())
         rotten[-14_000] ^= 1
         file.write_bytes(rotten)
-        with fails(1305, "too few folders hold block 47", self.id()):
-            convert(mint, 0, [*five, "--accept-loss"])
+        self.assertEqual(convert(mint, 0, [*five, "--accept-loss"]), signature)
 
     def pay_every_member(
         self, mint: Mint, reopen: Callable[[Mint], None], web_stores: list[str], are_copies: bool
