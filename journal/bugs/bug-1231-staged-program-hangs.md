@@ -11,6 +11,6 @@ A parent process could do the same, but would keep the keys and have to pass on 
 
 **The cost.** A program that needs over 20 s to reach its trial is ended too, and [follows later](bug-1230-killed-on-trial-never-follows.md). So is release 0.5 if it is staged as a way back, since it cancels no alarm. It then starts again, and stays if it had opened.
 
-**What is left.** A container's first process gets only the signals that it handles. Harbormint handles this one as soon as it has read its options, but a file that hangs before that is not ended there.
+**In a container.** The kernel gives a first process only the signals that it handles, so a file that hung at once was not ended there. A guardian that finds itself the first process now runs its command again as a child, passes on SIGTERM and SIGINT, and ends as the child does. The parent has read no key. That costs one idle process.
 
-**The test.** federation: `a_program_that_hangs_is_ended_and_the_old_one_serves`.
+**The tests.** federation: `a_program_that_hangs_is_ended_and_the_old_one_serves` and `a_program_that_hangs_is_ended_in_a_container_too`.

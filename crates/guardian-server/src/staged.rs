@@ -21,13 +21,13 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use axum::{Router, http::StatusCode, routing::get};
 use commonware_runtime::Clock;
 use commonware_utils::sync::Mutex;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_guardian::{
     Controls, Error, Phase,
@@ -76,6 +76,18 @@ struct Record {
     /// How many trials of this file have failed before this one.
     #[serde(default)]
     failures: u32,
+}
+
+/// What a guardian on the installed program knows of the staged one.
+struct Seen {
+    /// How many others say that they run it,
+    running: usize,
+    /// and that it has opened.
+    opened: usize,
+    /// Whether a trial of this file has failed here.
+    has_failed: bool,
+    /// How long the installed program has not served here.
+    unready_for: Duration,
 }
 
 /// When a file was last written, moved or touched.
@@ -147,7 +159,7 @@ impl StagedProgram {
         let mut seen = None;
         *self.checked.lock() = None;
         let began = clock.current();
-        let mut absence = Absence::since(began);
+        let (mut absence, mut ready_at) = (Absence::since(began), began);
         loop {
             let stamp = self.stamp();
             if std::mem::replace(&mut seen, stamp) != stamp {
@@ -180,19 +192,25 @@ impl StagedProgram {
             let untried = staged.as_ref().filter(|it| it.failures == 0);
             let version = untried.and_then(|it| it.to.parse().ok());
             controls.stage(version.map(|version| StagedVersion { version, absent }));
+            let is_ready = monitor.status().is_ready();
+            if is_ready {
+                ready_at = now;
+            }
             if let Some(Record { to, failures, .. }) = staged {
                 // We were away at the switch, or the others stopped before they had shown us its block.
-                let could_be_missed = !monitor.status().is_ready()
-                    || monitor.amendments().programs.switched_to.as_deref() == Some(&*to);
-                // Guardians that followed each other's trials could keep a broken program going for ever.
-                let page = if failures == 0 { VERSION_PATH } else { OPENED_PATH };
+                let could_be_missed =
+                    !is_ready || monitor.amendments().programs.switched_to.as_deref() == Some(&*to);
                 // If it fails only on this machine, the installed one serves for longer each time.
                 let is_time = now >= began + TRIAL_TIMEOUT * failures.saturating_sub(1);
-                if could_be_missed
-                    && is_time
-                    && seat.0.committee().includes_honest(others_showing(seat, page, &to).await)
-                {
-                    return Err(Error::Switch);
+                if could_be_missed && is_time {
+                    let [running, opened] =
+                        [VERSION_PATH, OPENED_PATH].map(|page| others_showing(seat, page, &to));
+                    let (running, opened) = join(running, opened).await;
+                    let unready_for = now.duration_since(ready_at).unwrap_or_default();
+                    let seen = Seen { running, opened, has_failed: failures > 0, unready_for };
+                    if seen.calls_for_a_trial(seat.0.f()) {
+                        return Err(Error::Switch);
+                    }
                 }
             }
             sleep(SAMPLE_INTERVAL).await;
@@ -275,6 +293,18 @@ impl StagedProgram {
     }
 }
 
+impl Seen {
+    fn calls_for_a_trial(&self, f: usize) -> bool {
+        // Guardians that followed each other's trials could keep a broken program going for ever.
+        let followed = if self.has_failed { self.opened } else { self.running };
+        // Those that have opened never come back, and may be too few to be believed. If the rest
+        // have no quorum without them, a trial costs nothing. Once it has begun, latecomers join it.
+        let is_stuck =
+            self.unready_for >= TRIAL_TIMEOUT || !self.unready_for.is_zero() && self.running > f;
+        followed > f || self.opened > 0 && is_stuck
+    }
+}
+
 /// How many others show `version` on this page. That is only their word, and decides no more than a restart.
 async fn others_showing(seat: (&Federation, PublicKey), page: &str, version: &str) -> usize {
     let answers = join_all(others(seat).map(|id| ask_version(seat.0, id, page))).await;
@@ -329,6 +359,17 @@ fn command(path: &Path) -> Command {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn after_a_failed_trial_f_others_are_followed_only_while_the_installed_program_does_not_serve()
+    {
+        let tries = |(running, opened, unready_s)| {
+            let unready_for = Duration::from_secs(unready_s);
+            Seen { running, opened, has_failed: true, unready_for }.calls_for_a_trial(2)
+        };
+        assert_eq!([(3, 3, 0), (1, 1, 20), (3, 1, 1)].map(tries), [true; 3]);
+        assert_eq!([(6, 2, 0), (2, 2, 19), (6, 0, 1000)].map(tries), [false; 3]);
+    }
 
     #[test]
     fn a_file_that_another_user_could_write_is_not_run() {

@@ -88,6 +88,9 @@ fn run() -> Result<ExitCode> {
     let program = config_file::apply(variables::ignore_blank(Options::command()))?;
     let Options { command, tethered } = Options::from_arg_matches(&program.get_matches())?;
     let is_guardian = matches!(command, Command::Guardian(_));
+    if is_guardian {
+        process::leave_first_process()?;
+    }
     process::prepare(tethered, is_guardian.then_some(harbormint_guardian_server::hand_over));
     if let Command::Guardian(_)
     | Command::Worker(_)

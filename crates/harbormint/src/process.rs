@@ -3,11 +3,14 @@
 use std::{
     env, fs,
     io::{self, IsTerminal, Write},
-    panic, process, thread,
+    os::unix::process::ExitStatusExt,
+    panic,
+    process::{self, Command},
+    thread,
     time::Duration,
 };
 
-use rustix::process::{Resource, Rlimit, Signal, setrlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, setrlimit};
 use signal_hook::low_level::emulate_default_handler;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::{
@@ -109,11 +112,7 @@ fn soon(end: impl FnOnce() + Send + 'static) {
 fn end_on_signals(last_task: Option<fn()>) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
     let is_first = process::id() == 1;
-    // The alarm ends a staged program that hangs.
-    for kind in [Signal::TERM]
-        .into_iter()
-        .chain([Signal::INT, Signal::ALARM].into_iter().filter(|_| is_first))
-    {
+    for kind in [Signal::TERM].into_iter().chain(is_first.then_some(Signal::INT)) {
         let _entered = runtime.enter();
         let mut signals = signal(SignalKind::from_raw(kind.as_raw()))?;
         runtime.spawn(async move {
@@ -132,6 +131,34 @@ fn end_on_signals(last_task: Option<fn()>) -> io::Result<()> {
         });
     }
     thread::Builder::new().spawn(move || runtime.block_on(std::future::pending::<()>())).map(drop)
+}
+
+/// Has a container's first process run this command as its child, and end as that does. It returns
+/// only in any other process.
+///
+/// A staged program takes over a guardian's process, and an alarm ends it if it hangs. The kernel
+/// would keep that signal from a first process.
+pub fn leave_first_process() -> io::Result<()> {
+    if process::id() != 1 {
+        return Ok(());
+    }
+    tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
+        let mut term = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut ended = signal(SignalKind::child())?;
+        let mut child = Command::new(env::current_exe()?).args(env::args_os().skip(1)).spawn()?;
+        loop {
+            if let Some(status) = child.try_wait()? {
+                process::exit(status.code().unwrap_or(128 + status.signal().unwrap_or_default()));
+            }
+            let passed_on = tokio::select! {
+                _ = term.recv() => Signal::TERM,
+                _ = interrupt.recv() => Signal::INT,
+                _ = ended.recv() => continue,
+            };
+            kill_process(Pid::from_child(&child), passed_on)?;
+        }
+    })
 }
 
 /// Nearly every command holds keys or notes, and a panic aborts.

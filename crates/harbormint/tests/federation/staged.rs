@@ -3,7 +3,7 @@
 use std::{
     cell::RefCell,
     fs,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
     process::Command,
     time::Instant,
@@ -11,6 +11,7 @@ use std::{
 
 use harbormint::VERSION;
 use harbormint_testkit::local::Local;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use crate::{
@@ -124,6 +125,58 @@ fn a_guardian_whose_trial_was_cut_short_follows_those_that_have_opened() {
         wait_until(|| (0..4).all(|number| runs(local, number, &version)));
         assert!(has_logged(local, 3, "did not open"));
         member.deposit(&[0]).await;
+    });
+}
+
+/// Guardian 0 has opened, 1 and 2 were killed on trial, and 3 is dead. The two programs here speak
+/// one protocol, so guardian 2 stays off at first: otherwise they would make a quorum together.
+#[test]
+fn guardians_without_a_quorum_follow_a_single_one_that_has_opened() {
+    with_federation(4, async |local, member| {
+        watch_for_programs(local);
+        let notes = member.deposit(&[0]).await;
+        let (next, version) = next_release(local);
+        (0..4).for_each(|number| local.kill(guardian(number)).unwrap());
+        for number in 0..2 {
+            install(&next, &staged(local, number));
+            let file = fs::metadata(staged(local, number)).unwrap();
+            let (file, has_opened) = ([file.ctime(), file.ctime_nsec()], number == 0);
+            let record =
+                json!({ "from": VERSION, "to": version, "file": file, "has_opened": has_opened });
+            let path = local.layout().data(guardian(number)).join(".switch");
+            fs::write(path, record.to_string()).unwrap();
+            local.start(guardian(number)).unwrap();
+        }
+        wait_until(|| runs(local, 0, &version) && runs(local, 1, VERSION));
+        wait_until(|| runs(local, 1, &version));
+        local.start(guardian(2)).unwrap();
+        member.reissue(&notes).await;
+    });
+}
+
+/// The kernel keeps the alarm from a first process that does not handle it.
+#[test]
+fn a_program_that_hangs_is_ended_in_a_container_too() {
+    with_federation(4, async |local, member| {
+        watch_for_programs(local);
+        let container = local.layout().root().join("container");
+        script(&container, &format!("exec unshare -r --pid --kill-child {PROGRAM} \"$@\""));
+        local.launch(guardian(3)).program = container;
+        local.restart(guardian(3)).unwrap();
+        let notes = member.deposit(&[0]).await;
+        let hangs = r#"case "$*" in *--check) echo hanging ;; *) exec sleep 600 ;; esac"#;
+        (0..4).for_each(|number| script(&staged(local, number), hangs));
+        restart_as_they_end(local, 4);
+        member.reissue(&notes).await;
+        wait_until(|| has_logged(local, 3, "version hanging did not open"));
+
+        // `unshare` has the first process as its only child.
+        wait_until(|| runs(local, 3, VERSION));
+        let children = format!("/proc/{0}/task/{0}/children", local.pid(guardian(3)).unwrap());
+        let first = Pid::from_raw(fs::read_to_string(children).unwrap().trim().parse().unwrap());
+        kill_process(first.unwrap(), Signal::TERM).unwrap();
+        wait_until(|| has_logged(local, 3, "stopping: handing over"));
+        restart_as_they_end(local, 1);
     });
 }
 
