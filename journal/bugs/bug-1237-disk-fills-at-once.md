@@ -8,6 +8,10 @@
 
 **The fix.** After an error of the disk it looks again at once. If the room is spent, it waits, and then opens its folder anew as after any start. If the room is back already, and the error says that there was none, it starts again after a second. Each free inode counts for at most 1 MB of room, so the margin keeps inodes too.
 
-**What is left.** If the disk reports its lack only at `fsync`, or the room is back before the second look and the error does not name its cause, the process still ends, and its service manager starts it again.
+**A disk that shows room and has none.** A thin volume, a network file system or a quota may say so only at `fsync`. The guardian then started again each second, or ended if the cause was a quota.
+Now the look after an error also writes and syncs one sector in a nameless file. While the system refuses that for lack of room or quota, the disk counts as full, and the trial is repeated at each look. A sound guardian makes no such write.
+The flag that says so is new: the free bytes could not hold it, since each look replaces them.
 
-**The tests.** recovery: `a_guardian_whose_disk_fills_at_once_waits_for_room` and `a_guardian_whose_disk_has_no_inodes_left_waits_for_room`. They need root or user namespaces.
+If the room is back before that look and the error does not name its cause, it is a failed write like any other. The process ends, and its service manager starts it again.
+
+**The tests.** recovery: `a_guardian_whose_disk_is_full_only_at_fsync_waits_for_room`, `a_guardian_whose_disk_fills_at_once_waits_for_room` and `a_guardian_whose_disk_has_no_inodes_left_waits_for_room`. The last two need root or user namespaces.

@@ -93,12 +93,13 @@ impl Config {
         let staged = Arc::new(StagedProgram::resume(&self)?);
         let (setup, listen_http) = self.load()?;
         let settings = self.dashboard(listen_http.port())?;
-        let data = self.data.clone();
-        let headroom = Headroom::follow(move || space::measure(&data));
+        let gauge = Arc::new(space::Gauge::new(self.data.clone()));
+        let followed = gauge.clone();
+        let headroom = Headroom::follow(move || followed.measure());
         let (margin_mb, newest) = (self.disk_margin_mb, headroom.clone());
         // A write can fail before the next look at the disk.
         let is_full_now = || {
-            let measured = space::measure(&self.data);
+            let measured = gauge.measure_after_failure();
             *newest.lock() = measured;
             Space::of(measured, margin_mb) == Space::Spent
         };

@@ -5,10 +5,17 @@
 //! collects go on. But a guardian must also store what its peers admit. If that takes most of the
 //! margin, it leaves the federation's work until there is room.
 
-use std::{convert::Infallible, path::Path};
+use std::{
+    convert::Infallible,
+    io::{self, Write},
+    path::PathBuf,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use commonware_macros::select;
 use commonware_runtime::Clock;
+use harbormint_disk::SECTOR_BYTES;
+use rustix::io::Errno;
 
 use super::dashboard::Headroom;
 use crate::limits::{DISK_MARGIN_BYTES, ROOM_PER_INODE_BYTES};
@@ -46,15 +53,51 @@ impl Space {
     }
 }
 
-/// The room on the disk that holds `data`. Free bytes are of no use without free inodes.
-pub(super) fn measure(data: &Path) -> Headroom {
-    let mut headroom = Headroom::measure(Some(data));
-    // Some file systems have no fixed number.
-    if let Some(disk) = rustix::fs::statvfs(data).ok().filter(|it| it.f_files > 0) {
-        let usable = disk.f_favail.saturating_mul(ROOM_PER_INODE_BYTES);
-        headroom.disk_free_bytes = headroom.disk_free_bytes.map(|it| it.min(usable));
+/// What the system says when a disk, or its user's quota, is full.
+const NO_ROOM: [Errno; 2] = [Errno::NOSPC, Errno::DQUOT];
+
+/// Measures the room on the disk that holds a data folder.
+pub(super) struct Gauge {
+    data: PathBuf,
+    /// Whether a write has failed, and no trial write has found room since.
+    is_in_doubt: AtomicBool,
+}
+
+impl Gauge {
+    pub fn new(data: PathBuf) -> Self {
+        Self { data, is_in_doubt: false.into() }
     }
-    headroom
+
+    /// Free bytes are of no use without free inodes.
+    pub fn measure(&self) -> Headroom {
+        let mut headroom = Headroom::measure(Some(&self.data));
+        // Some file systems have no fixed number.
+        if let Some(disk) = rustix::fs::statvfs(&self.data).ok().filter(|it| it.f_files > 0) {
+            let usable = disk.f_favail.saturating_mul(ROOM_PER_INODE_BYTES);
+            headroom.disk_free_bytes = headroom.disk_free_bytes.map(|it| it.min(usable));
+        }
+        if self.is_in_doubt.load(Relaxed) {
+            let error = self.try_writing().err().as_ref().and_then(Errno::from_io_error);
+            match error.is_some_and(|it| NO_ROOM.contains(&it)) {
+                true => headroom.disk_free_bytes = Some(0),
+                false => self.is_in_doubt.store(false, Relaxed),
+            }
+        }
+        headroom
+    }
+
+    /// A thin volume, a network file system or a quota shows room that it refuses, perhaps only at
+    /// fsync. So the disk's own figure counts again only once it has taken a write.
+    pub fn measure_after_failure(&self) -> Headroom {
+        self.is_in_doubt.store(true, Relaxed);
+        self.measure()
+    }
+
+    fn try_writing(&self) -> io::Result<()> {
+        let mut file = tempfile::tempfile_in(&self.data)?;
+        file.write_all(&[1; SECTOR_BYTES])?;
+        file.sync_all()
+    }
 }
 
 /// Whether a write that found no room can end a guardian in this way.
@@ -74,8 +117,8 @@ pub(super) fn could_lack_room(error: &Error) -> bool {
 
 /// Whether the system has named that as the cause. Most errors keep only its words.
 pub(super) fn says_no_room(error: &Error) -> bool {
-    let words = std::io::Error::from(rustix::io::Errno::NOSPC).to_string();
-    could_lack_room(error) && error.to_string().contains(&words)
+    let says = |cause: &Errno| error.to_string().contains(&io::Error::from(*cause).to_string());
+    could_lack_room(error) && NO_ROOM.iter().any(says)
 }
 
 /// Starts `guardian` once there is room, and ends it with [`Error::NoSpace`] when there is none.

@@ -12,7 +12,11 @@ use std::{
 use harbormint_guardian::Phase;
 use harbormint_protocol::EpochRules;
 use harbormint_store::PARTITION;
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use harbormint_testkit::local::SlowDisk;
+use rustix::{
+    io::Errno,
+    process::{Pid, Resource, Rlimit, prlimit},
+};
 
 use crate::{
     folder,
@@ -68,6 +72,29 @@ fn a_guardian_whose_disk_fills_at_once_waits_for_room() {
 fn a_guardian_whose_disk_has_no_inodes_left_waits_for_room() {
     waits_while_another_program_takes(|filler| {
         assert!((0..1000).any(|name| fs::File::create(filler.join(name.to_string())).is_err()));
+    });
+}
+
+/// So a thin volume, or a network file system with a quota, behaves. It shows room all the while.
+#[test]
+fn a_guardian_whose_disk_is_full_only_at_fsync_waits_for_room() {
+    play(4, EpochRules::default(), |stage| {
+        stage.kill(&[3]);
+        let disk = SlowDisk::new(stage.data(3).with_extension("syncs"));
+        disk.install(stage.local.launch(node(3))).unwrap();
+        stage.start(&[3]);
+        stage.under_load(|stage| {
+            for error in [Errno::NOSPC, Errno::DQUOT] {
+                disk.set_error(error.raw_os_error()).unwrap();
+                stage.wait_for("it to wait", |it| {
+                    it.status(3).filter(|it| it.phase == Phase::DiskFull)
+                });
+                stage.members.spend();
+                disk.set_error(0).unwrap();
+                stage.wait_until_live(3);
+            }
+        });
+        stage.rely_on(3);
     });
 }
 

@@ -14,9 +14,6 @@ pub use self::{
     dealer::{confirm_folders, dealt, enlist_worker, seeded, write_keys},
     faketime::find_libfaketime,
     programs::{companion, version},
+    slow_disk::SlowDisk,
 };
-pub(crate) use self::{
-    cheats::orders_file,
-    faketime::FakeClocks,
-    slow_disk::{SlowDisk, find_compiler},
-};
+pub(crate) use self::{cheats::orders_file, faketime::FakeClocks, slow_disk::find_compiler};

@@ -1,4 +1,4 @@
-//! Delays the syncs of a real process, through a library that is preloaded into it.
+//! Delays or fails the syncs of a real process, through a library that is preloaded into it.
 
 use std::{
     fs::{self, File},
@@ -13,7 +13,8 @@ use harbormint_devnet::Launch;
 
 /// One process's library, and the file that both sides map or read.
 ///
-/// That file has two native `u64`: the delay in microseconds, and how many syncs it has held up.
+/// That file has three native `u64`: the delay in microseconds, how many syncs it has held up, and
+/// the error number with which they fail.
 pub struct SlowDisk {
     control: PathBuf,
 }
@@ -33,7 +34,7 @@ impl SlowDisk {
             "`slow_disk` cannot preload {}: use a folder without a space or a colon in its path",
             library.display()
         );
-        fs::write(&control, [0; 16])?;
+        fs::write(&control, [0; 24])?;
         fs::write(&source, include_str!("slow_disk.c"))?;
         let mut compiler = find_compiler()?;
         let built = compiler.args(["-shared", "-fPIC", "-o"]).args([&library, &source]).output()?;
@@ -52,6 +53,12 @@ impl SlowDisk {
     pub fn set_delay(&self, delay: Duration) -> Result<()> {
         let control = File::options().write(true).open(&self.control)?;
         Ok(control.write_all_at(&(delay.as_micros() as u64).to_ne_bytes(), 0)?)
+    }
+
+    /// Has each sync fail with this error number, or with 0 succeed again.
+    pub fn set_error(&self, number: i32) -> Result<()> {
+        let control = File::options().write(true).open(&self.control)?;
+        Ok(control.write_all_at(&(number as u64).to_ne_bytes(), 16)?)
     }
 
     /// How many have been delayed, over all the process's starts.
