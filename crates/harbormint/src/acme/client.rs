@@ -1,10 +1,6 @@
 //! The calls to a certificate authority. Its library would drop a refusal's `Retry-After` (RFC 8555, section 6.6).
 
-use std::{
-    pin::Pin,
-    sync::{Arc, Mutex, PoisonError},
-    time::{Duration, Instant},
-};
+use std::{pin::Pin, sync::Arc, time::Duration};
 
 use axum::{
     body::{Body, Bytes, to_bytes},
@@ -14,18 +10,17 @@ use harbormint_transport::http::tls;
 use instant_acme::{BodyWrapper, BytesResponse, Error, HttpClient};
 use jiff::{Timestamp, fmt::rfc2822::DateTimeParser};
 
-/// Let's Encrypt's longest limits are by the week.
-const RETRY_AFTER_MAX: Duration = Duration::from_hours(7 * 24);
+use super::memory::{Memory, RETRY_AFTER_MAX};
 
 pub struct Client {
     http: reqwest::Client,
-    retry_at: Arc<Mutex<Option<Instant>>>,
+    memory: Arc<Memory>,
 }
 
 impl Client {
-    /// It sets `retry_at` whenever the authority refuses a call and names a time.
-    pub fn new(directory: &str, retry_at: Arc<Mutex<Option<Instant>>>) -> reqwest::Result<Self> {
-        Ok(Self { http: tls::client_for([directory]).https_only(true).build()?, retry_at })
+    /// It tells `memory` whenever the authority refuses a call and names a time.
+    pub fn new(directory: &str, memory: Arc<Memory>) -> reqwest::Result<Self> {
+        Ok(Self { http: tls::client_for([directory]).https_only(true).build()?, memory })
     }
 }
 
@@ -34,7 +29,7 @@ impl HttpClient for Client {
         &self,
         request: Request<BodyWrapper<Bytes>>,
     ) -> Pin<Box<dyn Future<Output = Result<BytesResponse, Error>> + Send>> {
-        let (http, retry_at) = (self.http.clone(), self.retry_at.clone());
+        let (http, memory) = (self.http.clone(), self.memory.clone());
         let call = async move {
             let (head, body) = request.into_parts();
             let request = Request::from_parts(head, to_bytes(Body::new(body), usize::MAX).await?);
@@ -44,8 +39,7 @@ impl HttpClient for Client {
             if let Some(pause) =
                 asked.and_then(|it| parse_pause(it.to_str().ok()?, Timestamp::now()))
             {
-                *retry_at.lock().unwrap_or_else(PoisonError::into_inner) =
-                    Some(Instant::now() + pause);
+                memory.set_pause(pause);
             }
             Ok(Response::<reqwest::Body>::from(response).into())
         };

@@ -1,10 +1,11 @@
 //! Keeps a certificate for one domain in the two files that [servers follow](harbormint_transport::http::tls::Tls).
 //!
-//! The files are the only state. The key stays from one certificate to the next, so a renewal
+//! The key stays from one certificate to the next, so a renewal
 //! replaces one file, and no crash can leave a chain beside another key. The chain's last line
 //! names the authority, and readers of PEM pass over it.
 
 mod client;
+mod memory;
 mod order;
 
 use std::{
@@ -16,7 +17,7 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -29,7 +30,7 @@ use x509_parser::{extensions::GeneralName, pem::parse_x509_pem, time::ASN1Time};
 use zeroize::Zeroizing;
 
 use crate::files;
-use order::Memory;
+use memory::Memory;
 
 /// Between two looks at the certificate, and after a first try that fails. Let's Encrypt allows five failures an hour.
 const PAUSE_MAX: Duration = Duration::from_secs(15 * 60);
@@ -37,6 +38,8 @@ const PAUSE_MAX: Duration = Duration::from_secs(15 * 60);
 const BACKOFF_MAX: Duration = Duration::from_hours(24);
 /// Stands before the URL of the authority that the chain is from.
 const SOURCE: &str = "ACME directory: ";
+/// Beside the key.
+const MEMORY_FILE: &str = "acme-order.json";
 
 #[derive(Args)]
 #[group(skip)]
@@ -79,14 +82,9 @@ impl Options {
     /// `None` if no domain is given.
     pub fn certificate(self, chain: PathBuf, key: PathBuf) -> Option<Certificate> {
         let (directory, listen) = (self.acme_directory, self.listen_acme);
-        Some(Certificate {
-            domain: self.domain?,
-            chain,
-            key,
-            directory,
-            listen,
-            memory: Arc::default(),
-        })
+        let domain = self.domain?;
+        let memory = Memory::open(key.with_file_name(MEMORY_FILE), &directory, &domain).into();
+        Some(Certificate { domain, chain, key, directory, listen, memory })
     }
 }
 
@@ -134,8 +132,7 @@ impl Certificate {
             return Ok(());
         };
         *failures = failures.saturating_add(1);
-        let asked = self.memory.retry_at().map(|it| it.saturating_duration_since(Instant::now()));
-        let pause = backoff(self.term(), *failures).max(asked.unwrap_or_default());
+        let pause = backoff(self.term(), *failures).max(self.memory.pause());
         let shown = humantime::format_duration(Duration::from_secs(pause.as_secs()));
         let meanwhile =
             if self.can_be_served() { "The last one stays" } else { "Nothing is served" };
@@ -144,6 +141,13 @@ impl Certificate {
     }
 
     fn renew(&self) -> Result<()> {
+        let left = Duration::from_secs(self.memory.pause().as_secs());
+        ensure!(
+            left.is_zero(),
+            "the authority has asked not to be called for another {} (delete {MEMORY_FILE} and \
+             start again to call it anyway)",
+            humantime::format_duration(left)
+        );
         let [account, key] = self.keys()?;
         let chain = order::place(
             &self.directory,
@@ -155,9 +159,9 @@ impl Certificate {
         let term = Term::of(chain.as_bytes(), &self.domain, &key);
         let term = term
             .context("the authority's is of no use")
-            .inspect_err(|_| self.memory.forget_order())?;
+            .inspect_err(|_| self.memory.set_order(None))?;
         self.save(&chain)?;
-        self.memory.forget_order();
+        self.memory.set_order(None);
         ensure!(term.is_fresh(), "the new one is due already: is this machine's clock right?");
         Ok(())
     }

@@ -1,10 +1,6 @@
 //! One order at a certificate authority, by ACME's HTTP-01 challenge (RFC 8555, section 8.3).
 
-use std::{
-    net::SocketAddr,
-    sync::{Arc, Mutex, PoisonError},
-    time::{Duration, Instant},
-};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use axum::{Router, extract::Path, http::StatusCode, routing::get};
@@ -16,7 +12,7 @@ use instant_acme::{
 use rcgen::{CertificateParams, DistinguishedName, KeyPair};
 use tokio::{runtime, time::timeout};
 
-use super::client::Client;
+use super::{client::Client, memory::Memory};
 
 /// For a whole order.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -25,37 +21,13 @@ const POLLING: RetryPolicy = RetryPolicy::new().backoff(1.5).timeout(TIMEOUT);
 const CAPACITY: Capacity =
     Capacity { connections: 32, bytes: 8 << 20, time_per_second: Duration::from_millis(250) };
 
-/// What one try leaves for the next.
-#[derive(Default)]
-pub struct Memory {
-    /// The URL of an order for which the authority may have issued a certificate. It issues few.
-    order: Mutex<Option<String>>,
-    /// Until when it has asked not to be called.
-    retry_at: Arc<Mutex<Option<Instant>>>,
-}
-
-impl Memory {
-    pub fn retry_at(&self) -> Option<Instant> {
-        *self.retry_at.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    /// Has the next try place a new order.
-    pub fn forget_order(&self) {
-        self.replace_order(None);
-    }
-
-    fn replace_order(&self, url: Option<String>) -> Option<String> {
-        std::mem::replace(&mut self.order.lock().unwrap_or_else(PoisonError::into_inner), url)
-    }
-}
-
 /// Returns the chain, in PEM. The authority opens an account for a key that it does not know yet.
 pub fn place(
     directory: &str,
     account: &KeyPair,
     (domain, key): (&str, &KeyPair),
     listen: SocketAddr,
-    memory: &Memory,
+    memory: &Arc<Memory>,
 ) -> Result<String> {
     let place = async {
         let secret = account.serialized_der();
@@ -63,7 +35,7 @@ pub fn place(
             Key::from_pkcs8_der(secret.into())?,
             secret.to_vec().try_into().map_err(anyhow::Error::msg)?,
         );
-        let client = Box::new(Client::new(directory, memory.retry_at.clone())?);
+        let client = Box::new(Client::new(directory, memory.clone())?);
         let opened =
             Account::builder_with_http(client).create_from_key(signer, directory.into()).await;
         let (account, _) = opened.with_context(|| format!("no account at {directory}"))?;
@@ -76,7 +48,7 @@ pub fn place(
 
         let mut request = CertificateParams::new([domain.to_owned()])?;
         request.distinguished_name = DistinguishedName::new();
-        memory.replace_order(Some(order.url().into()));
+        memory.set_order(Some(order.url().into()));
         order.finalize_csr(request.serialize_request(key)?.der()).await?;
         Ok(order.poll_certificate(&POLLING).await?)
     };
@@ -88,8 +60,7 @@ pub fn place(
 
 /// The certificate of an earlier try's order, unless the authority has none and will issue none.
 async fn resume(account: &Account, memory: &Memory) -> Result<Option<String>> {
-    let url = memory.order.lock().unwrap_or_else(PoisonError::into_inner).clone();
-    let Some(url) = url else { return Ok(None) };
+    let Some(url) = memory.order() else { return Ok(None) };
     let fetch = async {
         let mut order = account.order(url).await?;
         match order.state().status {

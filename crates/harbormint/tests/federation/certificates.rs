@@ -281,6 +281,23 @@ fn a_failed_download_is_repeated_without_a_new_order_and_no_sooner_than_the_auth
     assert!(pauses[2] <= hour && (pauses[2] + since_asked).as_secs() >= 3599, "{pauses:?}");
 }
 
+#[test]
+fn a_restart_forgets_neither_an_open_order_nor_the_pause_that_the_authority_has_asked_for() {
+    let scene = Scene::new(90 * 86_400);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _entered = runtime.enter();
+    let calls = withhold_certificates(&scene);
+
+    // With no certificate yet, each start makes one try in 15 minutes.
+    for tries in 1..=4 {
+        let _server = scene.serve(Port::Elsewhere, Port::Http);
+        wait_until(|| scene.shell.log().matches("the next try is in").count() == tries);
+    }
+    let count = |path| calls.lock().unwrap().iter().filter(|it| *it == path).count();
+    assert_eq!((count("/newOrder"), count("/certificate"), count("/newAccount")), (1, 3, 3));
+    assert!(scene.shell.log().contains("has asked not to be called"));
+}
+
 /// An authority that issues, but hands nothing over, and the third time asks for an hour's pause.
 /// Returns the paths that it is called at.
 fn withhold_certificates(scene: &Scene) -> Arc<Mutex<Vec<String>>> {
