@@ -11,6 +11,7 @@ mod floods;
 mod forgers;
 mod guardian;
 mod halts;
+mod long_timeouts;
 mod lures;
 pub(crate) mod machine;
 mod marks;

@@ -9,7 +9,7 @@ use commonware_p2p::{CheckedSender, LimitedSender, Recipients};
 use commonware_runtime::IoBufs;
 use tokio::sync::watch;
 
-use super::bridge::Progress;
+use super::{bridge::Progress, reminder::SentVotes};
 use crate::{
     handle::VoteHook,
     votes::{Vote, last_votes},
@@ -21,12 +21,14 @@ pub(crate) struct OwnVotes<S> {
     pub sender: S,
     pub hook: VoteHook,
     pub progress: watch::Sender<Progress>,
+    pub sent: SentVotes,
 }
 
 pub(crate) struct Checked<'a, C> {
     sender: C,
     hook: &'a VoteHook,
     progress: &'a watch::Sender<Progress>,
+    sent: &'a SentVotes,
 }
 
 impl<S: LimitedSender> LimitedSender for OwnVotes<S> {
@@ -34,8 +36,8 @@ impl<S: LimitedSender> LimitedSender for OwnVotes<S> {
     type Checked<'a> = Checked<'a, S::Checked<'a>>;
 
     fn check(&mut self, to: Recipients<S::PublicKey>) -> Result<Self::Checked<'_>, SystemTime> {
-        let Self { sender, hook, progress } = self;
-        Ok(Checked { sender: sender.check(to)?, hook, progress })
+        let Self { sender, hook, progress, sent } = self;
+        Ok(Checked { sender: sender.check(to)?, hook, progress, sent })
     }
 }
 
@@ -52,6 +54,7 @@ impl<C: CheckedSender> CheckedSender for Checked<'_, C> {
         if self.hook.get().is_some_and(|hook| !hook(last_votes([&vote]))) {
             return Unreliable::Rejected;
         }
+        self.sent.add(vote.view().get(), message.clone());
         if let Vote::Finalize(vote) = vote {
             let cast = Some((vote.view().get(), vote.proposal.payload.0));
             self.progress.send_if_modified(|progress| {

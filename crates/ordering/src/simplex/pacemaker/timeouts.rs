@@ -74,6 +74,12 @@ impl Timeouts {
         self.base * self.slowdown()
     }
 
+    /// After this long, something is asked for again. It grows only as far as full links call for,
+    /// since a late answer is still taken, and a stall may be waiting for one that was lost.
+    pub fn fetch(&self) -> Duration {
+        self.base * (1 << self.doublings.min(LINK_DOUBLINGS_MAX))
+    }
+
     /// For how long no time has counted towards a stall.
     pub fn uncounted(&self, now: SystemTime) -> Duration {
         elapsed(self.counted, now)
