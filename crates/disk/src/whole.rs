@@ -68,6 +68,23 @@ pub async fn read_all(
     Ok(files)
 }
 
+/// What is left of the contents of a file that was moved aside, if a copy of it can be read.
+pub async fn read_unchecked(
+    disk: &impl Storage,
+    quarantine: &Quarantine,
+    partition: Partition<'_>,
+    name: &[u8],
+) -> Result<Option<Vec<u8>>, Error> {
+    for (blob, len) in quarantine.open_copies(disk, partition, name).await? {
+        if let Ok(bytes) = partition.read(name, &blob, 0, len as usize).await
+            && bytes.len() > PREFIX_BYTES
+        {
+            return Ok(Some(bytes[PREFIX_BYTES..].to_vec()));
+        }
+    }
+    Ok(None)
+}
+
 /// If no file is sound, undoes one flipped bit in each, the last by name first, and keeps a copy.
 ///
 /// The search is slow, so this is for files of which one is enough, and that peers may have lost too.

@@ -27,6 +27,7 @@ use super::{
     download::Download,
     epochs,
     offers::Offers,
+    salvage::Salvage,
     store::CheckpointStore,
     votes::{Votes, may_sign},
     wire::{Message, News},
@@ -73,6 +74,8 @@ pub(crate) struct Certifier<E: Runtime, S> {
     votes: Votes,
     offers: Arc<Mutex<Offers>>,
     download: Option<Download>,
+    /// Empty unless this guardian has started with none but damaged checkpoints.
+    salvages: Vec<Salvage>,
 }
 
 /// What has been heard from the others.
@@ -114,8 +117,8 @@ pub(crate) async fn open<E: Runtime, S: Sender<PublicKey = PeerKey>>(
     checkpoints: Arc<AsyncMutex<CheckpointStore<E>>>,
     (sender, receiver): (S, Inbox),
 ) -> (Desk, impl Future<Output = Result<Infallible, Error>>) {
-    let (kept, ordering, offers, monitor, is_disk_tight) = {
-        let CheckpointStore { kept, ordering, offers, monitor, is_disk_tight, .. } =
+    let (kept, ordering, offers, monitor, is_disk_tight, quarantine) = {
+        let CheckpointStore { kept, ordering, offers, monitor, is_disk_tight, quarantine, .. } =
             &*checkpoints.lock().await;
         (
             kept.clone(),
@@ -123,6 +126,7 @@ pub(crate) async fn open<E: Runtime, S: Sender<PublicKey = PeerKey>>(
             offers.clone(),
             Monitor::clone(monitor),
             is_disk_tight.clone(),
+            quarantine.clone(),
         )
     };
     let keeper = context.child("keeper");
@@ -131,7 +135,7 @@ pub(crate) async fn open<E: Runtime, S: Sender<PublicKey = PeerKey>>(
     let (snapshots, snapshots_queued) = mpsc::channel(SNAPSHOTS_QUEUED_MAX);
     let (downloads, downloads_queued) = mpsc::channel(1);
     let (endorsed, to_keep) = watch::channel(None);
-    let certifier = Certifier {
+    let mut certifier = Certifier {
         context: Arc::new(context),
         seat,
         monitor,
@@ -147,9 +151,13 @@ pub(crate) async fn open<E: Runtime, S: Sender<PublicKey = PeerKey>>(
         own: VecDeque::new(),
         offers,
         download: None,
+        salvages: Vec::new(),
     };
-    let certifier = certifier.run(lag, receiver, snapshots_queued, downloads_queued);
-    let task = async {
+    let task = async move {
+        if kept.is_empty() {
+            certifier.salvages = Salvage::all(&keeper, &quarantine, certifier.roster.len()).await?;
+        }
+        let certifier = certifier.run(lag, receiver, snapshots_queued, downloads_queued);
         Ok(future::try_join(certifier, keep_endorsed(keeper, checkpoints, is_disk_tight, to_keep))
             .await?
             .0)
@@ -278,10 +286,12 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Certifier<E, S> {
     }
 
     fn ask(&mut self, peer: usize) {
-        if let Some(download) = self.download.as_ref().filter(|download| download.is_wanted())
-            && peer != self.seat.me.index()
-        {
-            download.ask(peer).send(&mut self.sender, Recipients::One(self.roster[peer].clone()));
+        let download = self.download.iter().filter(|it| it.is_wanted()).map(|it| it.ask(peer));
+        let newest = self.newest_epoch();
+        let salvages = self.salvages.iter().filter(|it| it.epoch > newest);
+        let asks = download.chain(salvages.filter_map(|it| it.ask(peer)));
+        for ask in asks.filter(|_| peer != self.seat.me.index()) {
+            ask.send(&mut self.sender, Recipients::One(self.roster[peer].clone()));
         }
     }
 
@@ -289,7 +299,10 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Certifier<E, S> {
         match message {
             Message::News(news) => self.hear(peer, news),
             Message::Ask { digest, offset } => {
-                let part = self.offers.lock().part(digest, offset);
+                let part = match self.salvages.iter().find(|it| it.digest == digest) {
+                    Some(salvage) => salvage.part(offset),
+                    None => self.offers.lock().part(digest, offset),
+                };
                 if let Some(bytes) = part {
                     let to = Recipients::One(self.roster[peer].clone());
                     Message::Part { digest, offset, bytes }.send(&mut self.sender, to);
@@ -299,17 +312,25 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Certifier<E, S> {
                 if self.download.as_mut().is_some_and(|d| d.add(peer, digest, offset, &bytes)) {
                     self.ask(peer);
                 }
+                let salvage = self.salvages.iter_mut().find(|it| it.digest == digest);
+                let found =
+                    salvage.and_then(|it| it.add(&self.seat.federation, (peer, offset, &bytes)));
+                if let Some(Certified { endorsement, checkpoint }) = found
+                    && self.is_news(&endorsement)
+                    && self.is_endorsed(&endorsement)
+                {
+                    tracing::warn!(epoch = checkpoint.epoch, "made a checkpoint of damaged copies");
+                    // Peers fetch it from here, and we from them.
+                    self.offers.lock().add(&checkpoint);
+                    self.note(endorsement);
+                }
             }
         }
     }
 
     fn hear(&mut self, peer: usize, News { height, newest, mut computed, votes }: News) {
-        if let Some(newest) = newest
-            && newest.heading.epoch > self.newest_epoch()
-            && !epochs::is_void(&self.seat.eras, &newest.heading)
-        {
-            let roster = self.seat.eras.roster_number_at(newest.heading.height);
-            if !self.seat.federation.under_roster(roster).is_some_and(|it| newest.verify(&it)) {
+        if let Some(newest) = newest.filter(|it| self.is_news(it)) {
+            if !self.is_endorsed(&newest) {
                 return self.muter.mute(&self.roster[peer], "an endorsement that no quorum signed");
             }
             self.note(newest);
@@ -325,6 +346,16 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Certifier<E, S> {
         if self.sign() {
             self.tell();
         }
+    }
+
+    fn is_news(&self, Endorsement { heading, .. }: &Endorsement) -> bool {
+        heading.epoch > self.newest_epoch() && !epochs::is_void(&self.seat.eras, heading)
+    }
+
+    /// Whether a quorum of its own time has signed it.
+    fn is_endorsed(&self, endorsement: &Endorsement) -> bool {
+        let roster = self.seat.eras.roster_number_at(endorsement.heading.height);
+        self.seat.federation.under_roster(roster).is_some_and(|it| endorsement.verify(&it))
     }
 
     fn hear_vote(&mut self, vote: Vote) {

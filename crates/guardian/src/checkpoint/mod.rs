@@ -1,13 +1,14 @@
 //! Checkpoints: the whole state at the end of an epoch, named by hash and signed by t guardians.
 //!
 //! `certifier.rs` gathers the signatures and `votes.rs` counts them. `store.rs` keeps the result and
-//! prunes behind it, `offers.rs` holds back what peers still need. `apply/catch_up.rs` turns another
-//! guardian's checkpoint into this one's state.
+//! prunes behind it, `offers.rs` holds back what peers still need, and `salvage.rs` combines damaged
+//! copies. `apply/catch_up.rs` turns another guardian's checkpoint into this one's state.
 
 pub(crate) mod certifier;
 mod download;
 pub(crate) mod epochs;
 pub(crate) mod offers;
+mod salvage;
 pub(crate) mod store;
 mod votes;
 pub mod wire;

@@ -164,12 +164,11 @@ fn the_same_rot_in_every_newest_tail_is_mended_from_the_blocks() {
 }
 
 #[test]
-fn worse_rot_in_every_checkpoint_takes_one_sound_file_from_an_operator() {
+fn checkpoints_with_worse_rot_at_every_guardian_are_combined() {
     simulate_unsealed(4, async |world| {
         pass_epochs(world, 6).await;
         world.sleep(Duration::from_secs(1)).await;
         (0..4).for_each(|guardian| world.stop(guardian));
-        let sound = world.machines[0].disk.image();
         for guardian in 0..4 {
             let disk = &world.machines[usize::from(guardian)].disk;
             let offsets = [100, 200].map(|it| it + usize::from(guardian)).into_iter();
@@ -177,9 +176,27 @@ fn worse_rot_in_every_checkpoint_takes_one_sound_file_from_an_operator() {
             world.start(guardian);
         }
         world.sleep(Duration::from_secs(30)).await;
-        harbormint_known_bug::fails(764, "stays closed", || {
-            assert!(world.status(0).is_ready(), "the mint stays closed");
-        });
+        assert!(world.status(0).is_ready(), "the mint stays closed");
+        world.wait_until_live().await;
+        world.pay(1).await;
+    });
+}
+
+#[test]
+fn rot_that_all_checkpoints_share_takes_one_sound_file_from_an_operator() {
+    simulate_unsealed(4, async |world| {
+        pass_epochs(world, 6).await;
+        world.sleep(Duration::from_secs(1)).await;
+        (0..4).for_each(|guardian| world.stop(guardian));
+        let sound = world.machines[0].disk.image();
+        for guardian in 0..4 {
+            let disk = &world.machines[usize::from(guardian)].disk;
+            let offsets = [40, 50].into_iter();
+            disk.restore(&offsets.fold(disk.image(), |it, at| rot_at(it, "checkpoints", at)));
+            world.start(guardian);
+        }
+        world.sleep(Duration::from_secs(30)).await;
+        assert!(!world.status(0).is_ready());
 
         world.stop(0);
         let disk = &world.machines[0].disk;
