@@ -135,7 +135,7 @@ fn resharings() {
             let dealing = Arc::new(Dealing { body, signatures });
             if dealing.verify(federation()) && Commitments::of(&dealing, federation()).is_some() {
                 assert!(dealing.body.commitments == seed.commitments, "it deals another secret");
-                open(std::slice::from_ref(&dealing), dealer);
+                open(std::slice::from_ref(&dealing), dealer, |_| false);
             }
             // The new ephemeral key has spoilt all shares, and that is the dealer's doing alone.
             let complaint =
