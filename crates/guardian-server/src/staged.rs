@@ -295,13 +295,15 @@ impl StagedProgram {
 
 impl Seen {
     fn calls_for_a_trial(&self, f: usize) -> bool {
+        if !self.has_failed {
+            return self.running > f;
+        }
         // Guardians that followed each other's trials could keep a broken program going for ever.
-        let followed = if self.has_failed { self.opened } else { self.running };
-        // Those that have opened never come back, and may be too few to be believed. If the rest
+        // But those that have opened never come back, and may be too few to be believed. If the rest
         // have no quorum without them, a trial costs nothing. Once it has begun, latecomers join it.
         let is_stuck =
             self.unready_for >= TRIAL_TIMEOUT || !self.unready_for.is_zero() && self.running > f;
-        followed > f || self.opened > 0 && is_stuck
+        self.opened > f || self.opened > 0 && is_stuck
     }
 }
 
