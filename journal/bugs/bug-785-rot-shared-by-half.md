@@ -12,7 +12,7 @@ The search begins once half the donors have no sound copy. One that lacks the fi
 **The cost.** A splice hashes the chunk at most 8,192 times. Each donor can cause two for a chunk in one fetch, whatever it sends, and only while half of them have no sound copy. They share one core with the search for a flipped bit.
 
 **What remains.** The choices double with each bad piece, and only the whole chunk has a hash. Two copies are mended if they differ in up to twelve pieces of one size, and a long run of damage is few large pieces.
-More scattered damage in one chunk can still take a sound copy from an operator. So can damage that no two copies mend and no majority, while a cheat adds junk. Stored hashes of sectors would end both, but segments have none.
+More scattered damage in one chunk can still take a sound copy from an operator. So can damage that no two copies mend and no majority, while a cheat adds junk. Stored hashes of sectors would end both, but segments have none. An outline has the hashes of pages, by which each of a chunk's 16 pages could be spliced alone. That has not been tried, and a repair deletes the outline first.
 More copies give more choices: seven with different junk over five sectors were not mended. What [a short copy](bug-873-short-copy-gives-nothing.md) has lost counts as bad pieces too.
 A chunk that needs a splice and also has a flipped bit in every copy is not mended. The search for that bit takes seconds, and would have to run for each choice.
 
