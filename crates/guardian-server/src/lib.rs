@@ -99,11 +99,12 @@ impl Config {
         let (margin_mb, newest) = (self.disk_margin_mb, headroom.clone());
         // A write can fail before the next look at the disk.
         let is_full_now = || {
-            let measured = gauge.measure_after_failure();
+            let measured = gauge.measure_by_trial();
             *newest.lock() = measured;
             Space::of(measured, margin_mb) == Space::Spent
         };
         let space = move || Space::of(*headroom.lock(), margin_mb);
+        is_full_now();
         loop {
             let mut setup = Setup { controls: Controls::new(&setup.federation), ..setup.clone() };
             if let Some(me) = setup.federation.find(&setup.keys.identity.public()) {
@@ -114,7 +115,7 @@ impl Config {
                 setup,
                 (listen_http, &settings),
                 staged.clone(),
-                space.clone(),
+                (space.clone(), gauge.is_refusing()),
                 &run,
             ) {
                 Err(Error::Handover | Error::NoSpace) => {}
@@ -137,7 +138,7 @@ impl Config {
         setup: Setup<HttpReserve>,
         (listen_http, settings): (SocketAddr, &dashboard::Settings),
         staged: Arc<StagedProgram>,
-        space: impl Fn() -> Space + Clone + Send + 'static,
+        (space, only_waits): (impl Fn() -> Space + Clone + Send + 'static, bool),
         run: impl AsyncFnOnce(Context, Context, Setup<HttpReserve>) -> Result<Infallible, Error>,
     ) -> Result<Infallible, Error> {
         let _lock = lock_folder(&self.data)?;
@@ -149,7 +150,7 @@ impl Config {
         let threads = setup.cores.get().clamp(2, 8);
         let (front, end_front) = start_front((setup.cores.get() / 4).clamp(2, 4))?;
         let port = http::Port(listen_http, self.http.clone());
-        let failure = runner(&self.data, threads).start(|context| async move {
+        let work = |context: Context| async move {
             // While this is handled, a limit on file sizes fails a write instead of killing us.
             let _handled = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
             let sized = Arc::new(setup.federation.at_this_size());
@@ -162,7 +163,11 @@ impl Config {
                 settings.version,
                 setup.federation.clone(),
                 setup.controls.monitor().clone(),
-                dashboard.merge(staged.clone().page()).merge(mirror.page(setup.federation.clone())).merge(auditors::pages(&setup)).merge(amendments::pages(setup.federation.clone(), &setup.controls)),
+                dashboard
+                    .merge(staged.clone().page())
+                    .merge(mirror.page(setup.federation.clone()))
+                    .merge(auditors::pages(&setup))
+                    .merge(amendments::pages(setup.federation.clone(), &setup.controls)),
             );
             let controls = setup.controls.clone();
             front.child("watchdog").spawn(|clock| controls.watchdog(clock));
@@ -172,16 +177,30 @@ impl Config {
             amendments::keep_up(front.child("roster"), &setup, self.reserve_url.clone());
             let (federation, controls) = (setup.federation.clone(), setup.controls.clone());
             let me = setup.keys.identity.public();
-            let staged = front.child("staged").spawn(async move |clock| staged.follow(&clock, (&federation, me), &controls).await);
+            let staged = front.child("staged").spawn(async move |clock| {
+                staged.follow(&clock, (&federation, me), &controls).await
+            });
             let (clock, controls) = (front.child("space"), setup.controls.clone());
-            let guardian = run(front.child("harbormint"), context.child("harbormint"), setup);
+            let contexts = (front.child("harbormint"), context.child("harbormint"));
+            let guardian = async {
+                if only_waits {
+                    Err(Error::NoSpace)
+                } else {
+                    run(contexts.0, contexts.1, setup).await
+                }
+            };
             select! {
                 failure = front.child("pages").spawn(|_| pages) => failure.unwrap_or(Err(Error::Stopped)),
                 failure = until_outgrown(&sized) => failure,
                 failure = staged => failure.unwrap_or(Err(Error::Stopped)),
                 failure = space::guard(clock, context.child("harbormint"), controls, space, guardian) => failure,
             }
-        });
+        };
+        // A runtime begins by syncing its folder, which a disk that refuses writes would fail.
+        let failure = match only_waits {
+            true => runtime::without_disk(threads, work).unwrap_or(Err(Error::Stopped)),
+            false => runner(&self.data, threads).start(work),
+        };
         end_front();
         failure
     }

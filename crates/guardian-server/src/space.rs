@@ -44,7 +44,7 @@ impl Space {
         let margin =
             margin_mb.map_or(DISK_MARGIN_BYTES.min(all / 10), |mb| mb.saturating_mul(1_000_000));
         let levels = [
-            (margin / 4, Self::Spent),
+            ((margin / 4).max(1), Self::Spent),
             (margin / 2, Self::Scarce),
             (margin, Self::Short),
             (margin.saturating_mul(2), Self::Tight),
@@ -59,7 +59,7 @@ const NO_ROOM: [Errno; 2] = [Errno::NOSPC, Errno::DQUOT];
 /// Measures the room on the disk that holds a data folder.
 pub(super) struct Gauge {
     data: PathBuf,
-    /// Whether a write has failed, and no trial write has found room since.
+    /// Whether each look makes a trial write, as it does until one finds room.
     is_in_doubt: AtomicBool,
 }
 
@@ -88,9 +88,14 @@ impl Gauge {
 
     /// A thin volume, a network file system or a quota shows room that it refuses, perhaps only at
     /// fsync. So the disk's own figure counts again only once it has taken a write.
-    pub fn measure_after_failure(&self) -> Headroom {
+    pub fn measure_by_trial(&self) -> Headroom {
         self.is_in_doubt.store(true, Relaxed);
         self.measure()
+    }
+
+    /// Whether the last trial write has found no room.
+    pub fn is_refusing(&self) -> bool {
+        self.is_in_doubt.load(Relaxed)
     }
 
     fn try_writing(&self) -> io::Result<()> {
