@@ -354,7 +354,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [761](bug-761-false-alarms-of-a-full-disk.md): a guardian in `disk_full` raised the wrong alerts.
 - [762](bug-762-draft-of-a-key-file.md): a killed founder left a hidden copy of its keys.
 - [763](bug-763-flipped-bits-in-all-checkpoints.md): one flipped bit in each checkpoint of each guardian closed the mint.
-- [764](bug-764-worse-rot-in-all-checkpoints.md): worse rot in every checkpoint closes the mint. **Open.**
+- [764](bug-764-worse-rot-in-all-checkpoints.md): worse rot in every checkpoint closed the mint. **Partly mended.**
 - [765](bug-765-panic-when-votes-vanish.md): a guardian panicked when its votes were deleted.
 - [780](bug-780-rows-vouch-for-a-lost-link.md): a reserve that had gone back took deposits after a wind-down.
 - [781](bug-781-late-approval-does-not-wait.md): a late approval of a wind-down did not wait for the reserve.
@@ -390,7 +390,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [871](bug-871-vote-waits-for-a-search.md): copies that would mend a chunk waited for a hopeless search.
 - [872](bug-872-flip-in-the-only-copy.md): a flipped bit in the only copy of a segment was not undone.
 - [873](bug-873-short-copy-gives-nothing.md): a segment that was cut short gave nothing of its last chunk.
-- [874](bug-874-rotten-lists-of-hashes.md): a segment is not rebuilt if every copy's list of hashes is damaged too. **Open.**
+- [874](bug-874-rotten-lists-of-hashes.md): a segment was not rebuilt if every copy's list of hashes was damaged too.
 - [875](bug-875-halt-ends-on-a-fork.md): halted images reopen if they order the lost request again.
 - [876](bug-876-clients-keep-a-lost-rotation.md): a client that had followed a lost rotation followed no later one.
 - [890](bug-890-empty-shop-strands-a-token.md): a shop that holds no note can strand a token.
@@ -527,20 +527,20 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1206](bug-1206-cash-at-the-counter.md): cash that waited at the counter was shown nowhere.
 - [1207](bug-1207-totals-and-taps.md): totals followed the search, and the till took a second tap.
 - [1208](bug-1208-which-fee-is-charged.md): operators could not see which fee was charged.
-- [1230](bug-1230-killed-on-trial-never-follows.md): a guardian that was killed during a staged switch never followed the others. **Partly mended.**
-- [1231](bug-1231-staged-program-hangs.md): a staged program that hung kept the mint closed. **Partly mended.**
+- [1230](bug-1230-killed-on-trial-never-follows.md): a guardian that was killed during a staged switch never followed the others.
+- [1231](bug-1231-staged-program-hangs.md): a staged program that hung kept the mint closed.
 - [1232](bug-1232-a-pause-starts-the-switch.md): a pause of f+1 guardians started a staged switch early.
 - [1233](bug-1233-newcomer-cannot-stage.md): a newcomer that served on from `setup join` could not stage a program.
 - [1234](bug-1234-newcomers-clock.md): a newcomer whose clock was put back between two runs got no seat.
 - [1235](bug-1235-silent-guardian-holds-up-the-newcomer.md): one silent guardian at a handover closed the mint for 20 to 45 s.
 - [1236](bug-1236-outage-cancels-the-overlap.md): an outage at the end of the notice cancelled the overlap.
-- [1237](bug-1237-disk-fills-at-once.md): a disk that filled at once ended the guardian. **Partly mended.**
-- [1238](bug-1238-certificates.md): `serve` used up its authority's limits, ignored a change of authority, and said that it was ready too soon. **Partly mended.**
+- [1237](bug-1237-disk-fills-at-once.md): a disk that filled at once ended the guardian.
+- [1238](bug-1238-certificates.md): `serve` used up its authority's limits, ignored a change of authority, and said that it was ready too soon.
 - [1239](bug-1239-open-keeps-a-stale-file.md): `setup open` printed a link that its own gateway could not serve.
 - [1240](bug-1240-power-cut-with-one-guardian-dead.md): with one guardian dead, a power cut closes the mint until operators act. **Open.**
 - [1241](bug-1241-roster-change-needs-the-reserve.md): a change of guardians stops all payments while the reserve is down. **Partly mended.**
 - [1242](bug-1242-true-folders-stay-closed.md): true folders stay closed after images have ordered one block. **Open.**
-- [1243](bug-1243-cheat-that-deals-last.md): a cheat that deals last can force a new deal, again and again. **Open.**
+- [1243](bug-1243-cheat-that-deals-last.md): a cheat that dealt last could force a new deal, again and again.
 - [1244](bug-1244-second-replacement-needs-a-sixth.md): a second replacement waits for a guardian that was off during the first. **Open.**
 - [1245](bug-1245-ready-while-no-note-is-issued.md): guardians say that they are ready while no note is issued. **Open.**
 - [1246](bug-1246-lies-of-an-ended-era.md): a cheat that stamps an ended era on its lies is not named. **Open.**
@@ -551,7 +551,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1302](bug-1302-collapse-outlasts-a-burst.md): gateways stay collapsed after a burst or a power cut. **Partly mended.**
 - [1303](bug-1303-full-mirror-stops-the-reserve.md): a full mirror stops transfers, deposits and redemptions. **Open.**
 - [1304](bug-1304-panic-in-quic.md): a panic in the parser of QUIC would stop a guardian. **Open.**
-- [1305](bug-1305-conversion-stops-at-a-rotten-batch.md): `recover convert` cannot accept the loss of a rotten batch. **Open.**
+- [1305](bug-1305-conversion-stops-at-a-rotten-batch.md): `recover convert` could not accept the loss of a rotten batch.
 - [1306](bug-1306-large-mint-cannot-shrink.md): a large mint soon cannot remove a guardian. **Open.**
 - [1307](bug-1307-later-guardian-cannot-move.md): a guardian that joined later cannot move while the mint is closed. **Open.**
 - [1309](bug-1309-fork-from-before-the-keys.md): run files can open a fork from before the block keys. **Open.**
@@ -563,7 +563,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1315](bug-1315-redemptions-queue.md): thousands of redemptions a second take ten seconds. **Open.**
 - [1316](bug-1316-busy-shop-is-slow.md): at 500 sales a second, a shop's slowest take four seconds. **Open.**
 - [1317](bug-1317-sudden-changes-cost-seconds.md): a sudden load, a slow disk or a silent gateway costs seconds. **Open.**
-- [1318](bug-1318-slow-return-after-partitions.md): after minutes of changing partitions, service returns late. **Open.**
+- [1318](bug-1318-slow-return-after-partitions.md): after minutes of changing partitions, service returned late.
 - [1319](bug-1319-cheats-cost-latency.md): cheats and floods can take the slowest requests over a second. **Open.**
 - [1320](bug-1320-long-restores-are-slow.md): a restore of a long past takes minutes. **Open.**
 - [1321](bug-1321-laxer-tests.md): ten checks have become laxer, or fail by chance. **Open.**
