@@ -11,4 +11,4 @@ A rule for reversals alone would have failed where the reversal comes before its
 
 **What is left.** If either came under a reference that only a notification has, the second is listed as before, and a reversal undoes the first. The member has her money once the keeper assigns the listed one.
 
-**The tests.** reserve-server: `a_reversal_leaves_an_equal_credit_of_an_earlier_statement_alone` and `only_two_balances_on_two_days_tell_equal_credits_apart`.
+**The tests.** reserve-server: `a_reversal_leaves_an_equal_credit_of_an_earlier_statement_alone` and `only_two_balances_on_two_days_tell_equal_credits_apart`. `a_reversal_leaves_an_equal_credit_alone_that_a_notification_has_named_otherwise` is expected to fail.

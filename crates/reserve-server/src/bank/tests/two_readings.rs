@@ -288,3 +288,18 @@ fn a_dismissed_payout_of_a_lost_key_takes_no_later_send_back() {
     book.settle(&item.id, Decision::SendBack).unwrap();
     assert_eq!(export(&mut book, "a", &[]).len(), 1);
 }
+
+#[test]
+fn a_reversal_leaves_an_equal_credit_alone_that_a_notification_has_named_otherwise() {
+    harbormint_known_bug::fails(1081, "Monday's credit is undone", || {
+        let balances = |opening, closing, day| {
+            history::balance("OPBD", opening, day) + &history::balance("CLBD", closing, day)
+        };
+        let (mut book, _, paid) = enrolled();
+        notify(&mut book, &entry(4, "N", 50, &paid));
+        state(&mut book, &(balances("0", "50", "2027-01-04") + &entry(4, "A", 50, &paid)));
+        let wednesday = entry(6, "B", 50, &paid) + &entry(6, "R", -50, &paid);
+        state(&mut book, &(balances("50", "50", "2027-01-06") + &wednesday));
+        assert!(held(&book) == 50, "Monday's credit is undone");
+    });
+}
