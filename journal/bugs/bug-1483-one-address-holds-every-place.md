@@ -9,10 +9,11 @@
 **The fix.** A place is kept during that wait only if anybody else would wait as long. An address that has other work in the queue, or has had more than its share, waits at a side door of its own. All 750 members were then served, with a median of 53 ms.
 To give the place up with no side door would let a crowd from one address in without a bound, which is [bug 1300](bug-1300-crowd-stops-a-gateway.md).
 
-A flood of calls from one address still had up to 389 of 1,800 members turned away, with and without that fix. The task that accepts connections also pays those who wait for the budget, and in a flood that loop did not yield for seconds. Now it does, after each 128.
+A flood of calls from one address still had up to 389 of 1,800 members turned away, with and without that fix. The task that accepts connections also pays those who wait for the budget, and in a flood that loop did not yield for seconds. Now it does, after each 128. That was only a part: 0, 0 and 132 were then turned away.
+The rest was the budget, which had been raised to all of a gateway's threads. The flood's work then queued at the threads for up to a second, and the door let in fewer than came. The budget is half of the threads again, as in 0.5, with the larger burst that visits under way need. Nobody was then turned away in three runs.
 
 The same test read a third fault in the code. Forgetting all debts left those in the line with a refund to come, so that a flood could rank beside members. Their debts now stay.
 
-**What it costs.** A look at the fair queue for each payment that cannot be made at once.
+**What it costs.** A look at the fair queue for each payment that cannot be made at once. A gateway has half as much time for visits that pay nobody, and for refusals.
 
 **The tests.** transport: `one_address_cannot_hold_every_place_at_the_door`, `paying_a_long_queue_leaves_time_for_other_work` and `a_flood_gains_nothing_from_being_turned_away_after_debts_are_forgotten`.

@@ -18,6 +18,10 @@ pub const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 /// Members are told to try later once work has waited this long to be let in.
 pub const PATIENCE: Duration = Duration::from_millis(200);
 
+/// What calls that bring no accepted request may take of each second. If a flood could have all of
+/// it, its work would queue at the threads, where members cannot pass it.
+pub const FREE_TIME_PER_THREAD: Duration = Duration::from_millis(500);
+
 /// How long a browser may go without asking again whether it may call. Chromium allows no longer.
 pub const PREFLIGHT_LIFE: Duration = Duration::from_hours(2);
 

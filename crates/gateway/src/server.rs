@@ -1,6 +1,6 @@
 //! Starting a gateway.
 
-use std::{fs, io, num::NonZeroUsize, path::PathBuf, sync::Arc, thread, time::Duration};
+use std::{fs, io, num::NonZeroUsize, path::PathBuf, sync::Arc, thread};
 
 use axum::Router;
 use harbormint_client::{Quorum, Runtime};
@@ -13,7 +13,10 @@ use harbormint_transport::{
 
 use crate::{
     Config, RateLimit, amendments, key_file,
-    limits::{CONNECTIONS_MAX, HELD_BYTES_PER_THREAD, HOLD_FOR_GUARDIANS, SPARE_DESCRIPTORS},
+    limits::{
+        CONNECTIONS_MAX, FREE_TIME_PER_THREAD, HELD_BYTES_PER_THREAD, HOLD_FOR_GUARDIANS,
+        SPARE_DESCRIPTORS,
+    },
     payer::Budgets,
     rate::Limiter,
     receipt_file, routes,
@@ -104,7 +107,7 @@ async fn run(
     let budgets = Budgets::start(context.child("budgets"), screen_cores);
     let threads = network_threads(client.workers);
     let (bytes, time_per_second) =
-        (HELD_BYTES_PER_THREAD * threads, Duration::from_secs(threads as u64));
+        (HELD_BYTES_PER_THREAD * threads, FREE_TIME_PER_THREAD * threads as u32);
     let quorum = Quorum::start(context.child("quorum"), client);
     tokio::spawn(receipt_file::keep(receipt_file, quorum.clone()));
     let capacity = http::Capacity { connections: connections_max(), bytes, time_per_second };

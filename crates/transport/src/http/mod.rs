@@ -116,8 +116,10 @@ async fn accept_at<T: Clone + Send + Sync + 'static>(
     greet: impl Fn(SocketAddr, &Allowance) -> T + Send + Sync + 'static,
 ) -> Infallible {
     let (start, time) = (Instant::now(), capacity.time_per_second);
+    // A gateway's visits keep what they have paid until their requests are accepted.
+    let burst = if door.takes_calls() { 2 * time } else { time };
     let budget = Budget::with_running_parts(
-        Size { per_second: time, burst: time },
+        Size { per_second: time, burst },
         HTTP_RUNNING_PARTS,
         move || start.elapsed(),
     );
