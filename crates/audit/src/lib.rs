@@ -112,6 +112,11 @@ pub enum Error {
     Behind(Position),
     #[error("payouts are still under way, and could hide a loss of their size")]
     PayoutsWait,
+    #[error(
+        "the reserve runs from a copy of its folder, which may lack movements that no guardian has \
+         seen. Its keeper must start the newest folder, or run `harbormint reserve confirm` if this is it"
+    )]
+    Copy,
     #[error("too few guardians agree on the first {0} deposits that they have credited")]
     CreditsUnknown(u64),
     #[error("cannot read the reserve's journal: {0}")]
@@ -136,7 +141,13 @@ pub async fn audit(
 ) -> Result<Findings, Error> {
     let (http, reader) =
         (guardians::client(federation, timeout)?, Reader::new(federation, reserve, state));
-    let findings = decide(&mut Network { federation, reader, http }, federation, timeout).await?;
+    let findings = match decide(&mut Network { federation, reader, http }, federation, timeout)
+        .await
+    {
+        // A copy has nothing pinned, so its payouts settle only once its keeper has confirmed it.
+        Err(Error::PayoutsWait) if insist(|| reserve.is_copy()).await? => return Err(Error::Copy),
+        findings => findings?,
+    };
     Ok(Findings { is_copy: insist(|| reserve.is_copy()).await?, ..findings })
 }
 

@@ -94,12 +94,7 @@ impl Command {
                     break findings?;
                 }
             };
-            ensure!(
-                findings.has_verdict(),
-                "the reserve runs from a copy of its folder, which may lack movements that no \
-                 guardian has seen. Its keeper must start the newest folder, or run `harbormint \
-                 reserve confirm` if this is it"
-            );
+            ensure!(findings.has_verdict(), harbormint_audit::Error::Copy);
             Ok((federation, findings))
         })
     }
