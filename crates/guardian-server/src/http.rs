@@ -22,6 +22,7 @@ pub(super) async fn serve(
     version: &'static str,
     federation: Arc<Federation>,
     monitor: Monitor,
+    mirror: crate::mirror::Store,
     others: Router,
 ) -> Result<Infallible, Error> {
     let wall_clock = context.gauge("wall_clock_ms", "Unix time here, which only the log goes by");
@@ -37,7 +38,7 @@ pub(super) async fn serve(
     };
     let file = bytes::Bytes::from(serde_json::to_vec(&*federation).expect("the file is JSON"));
     let pages = Router::new()
-        .route("/ready", get(async |State(monitor)| ready(&monitor)))
+        .route("/ready", get(async move |State(monitor)| ready(&monitor, mirror.is_filling())))
         .route("/status", get(async |State::<Monitor>(monitor)| Json(monitor.status())))
         .route("/proofs", get(async |State(monitor)| proofs(&monitor)))
         .route("/metrics/outages", get(outages))
@@ -63,8 +64,12 @@ impl Port {
     }
 }
 
-fn ready(monitor: &Monitor) -> (StatusCode, String) {
+fn ready(monitor: &Monitor, is_filling_mirror: bool) -> (StatusCode, String) {
     monitor.read(|status| match &status.phase {
+        Phase::Live if status.is_ready() && is_filling_mirror => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "live, and still filling the reserve's mirror\n".into(),
+        ),
         Phase::Live if status.is_ready() => (StatusCode::OK, "live\n".into()),
         Phase::Live => {
             (StatusCode::SERVICE_UNAVAILABLE, status.readiness.explain(&status.phase) + "\n")

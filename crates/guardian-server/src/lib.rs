@@ -161,6 +161,7 @@ impl Config {
                 settings.version,
                 setup.federation.clone(),
                 setup.controls.monitor().clone(),
+                mirror.clone(),
                 dashboard.merge(staged.clone().page()).merge(mirror.page(setup.federation.clone())).merge(auditors::pages(&setup)).merge(amendments::pages(setup.federation.clone(), &setup.controls)),
             );
             let controls = setup.controls.clone();

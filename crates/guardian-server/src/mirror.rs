@@ -21,7 +21,7 @@ use commonware_runtime::{Clock, Spawner};
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_guardian::{Setup, limits::RESERVE_RETRY_INTERVAL};
 use harbormint_mirror::{
-    Head, LOG_BYTES_MAX, Log, Record,
+    Head, LOG_BYTES_MAX, Log, PAGE_BYTES, Record,
     wire::{Fetch, Offer, Poll},
 };
 use harbormint_protocol::{Federation, Nonce, decode, encode, price};
@@ -37,6 +37,8 @@ use crate::{
 /// In the data folder.
 const FOLDER: &str = "mirror";
 const DATABASE: &str = "log.sqlite";
+/// An empty file, which is there until a new copy has caught up with the reserve or with the peers.
+const UNFILLED: &str = "unfilled";
 
 /// The file, which is opened on its first use. Clones share it.
 #[derive(Clone)]
@@ -46,14 +48,33 @@ pub(super) struct Store {
     has_rotted: Arc<AtomicBool>,
     /// Whether the reserve has left the last poll unanswered.
     is_unserved: Arc<AtomicBool>,
+    /// Whether the last offer could not be stored.
+    is_stuck: Arc<AtomicBool>,
 }
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 impl Store {
     pub fn new(data: &Path) -> Self {
-        let (connection, has_rotted, is_unserved) = Default::default();
-        Self { folder: data.join(FOLDER), connection, has_rotted, is_unserved }
+        let (connection, has_rotted, is_unserved, is_stuck) = Default::default();
+        Self { folder: data.join(FOLDER), connection, has_rotted, is_unserved, is_stuck }
+    }
+
+    /// Whether this is a new copy that is still catching up. Its peers' copies may then be the last.
+    pub fn is_filling(&self) -> bool {
+        !self.is_filled() && !self.is_stuck.load(Relaxed)
+    }
+
+    fn is_filled(&self) -> bool {
+        self.exists() && !self.folder.join(UNFILLED).exists()
+    }
+
+    async fn note_filled(&self) -> Result<(), Failure> {
+        if !self.is_filled() {
+            self.with(|_| Ok(())).await?;
+            _ = fs::remove_file(self.folder.join(UNFILLED));
+        }
+        Ok(())
     }
 
     /// The page from which `reserve restore` and peers read. It answers in any phase of the guardian.
@@ -68,6 +89,7 @@ impl Store {
                 Fetch::After(number) => log.page(number),
             };
             let records = if store.exists() { store.with(read).await } else { Ok(Vec::new()) };
+            store.has_rotted.fetch_or(records.as_ref().is_err_and(is_damage), Relaxed);
             records.map(|it| encode(&it)).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
         };
         Router::new().route("/mirror", routing::post(page).layer(DefaultBodyLimit::max(256)))
@@ -115,6 +137,7 @@ impl Store {
             }
             let step = self.step(setup, held.take(), &mut back, is_disk_short()).await;
             self.is_unserved.store(matches!(step, Ok(None)), Relaxed);
+            self.is_stuck.store(step.is_err(), Relaxed);
             held = step.as_ref().ok().copied().flatten();
             let said = step.err().map(|it| it.to_string());
             if let Some(error) = said.as_ref().filter(|_| said != trouble) {
@@ -142,12 +165,15 @@ impl Store {
             // A reserve of release 0.5 does not know this call.
             _ = setup.reserve.long_poll("/mirror/last", encode(&last)).await;
         }
-        let held = match held {
+        let held = match held.filter(|_| self.exists()) {
             Some(held) => held,
             None if self.exists() => self.with(|log| log.head()).await.unwrap_or_default(),
             None => Head::default(),
         };
         let Some(Offer { first, records, .. }) = poll(setup, held).await else { return Ok(None) };
+        if held != Head::default() && !self.exists() {
+            return Err("it has been deleted, and is fetched anew".into());
+        }
         let Some(records) = records else {
             // The reserve has gone back. The steps double, to find the fork in few calls.
             *back = back.saturating_mul(2).max(1);
@@ -159,7 +185,11 @@ impl Store {
         if self.has_rotted.swap(false, Relaxed) {
             return self.discard().and(Err("it has rotted, and is fetched anew".into()));
         }
+        let is_last_page = records.iter().map(Record::bytes).sum::<usize>() < PAGE_BYTES;
         match self.with(move |log| store(log, first, &records, is_short)).await {
+            Ok(Ok(head)) if is_last_page => {
+                self.note_filled().await.map(|()| Some(head.unwrap_or(held)))
+            }
             Ok(Ok(head)) => Ok(Some(head.unwrap_or(held))),
             Ok(Err(why)) => Err(why.into()),
             Err(error) if is_damage(&error) => self.discard().and(Err(error)),
@@ -193,7 +223,9 @@ impl Store {
         let Self { folder, connection, .. } = self.clone();
         let transact = move || {
             let mut kept = connection.lock().unwrap_or_else(PoisonError::into_inner);
-            let mut connection = kept.take().map_or_else(|| open(&folder), Ok)?;
+            // SQLite would go on writing to a file that has been deleted.
+            let is_there = |_: &Connection| folder.join(DATABASE).exists();
+            let mut connection = kept.take().filter(is_there).map_or_else(|| open(&folder), Ok)?;
             let transaction = connection.transaction()?;
             let answer = work(Log(&transaction))?;
             transaction.commit()?;
@@ -255,6 +287,9 @@ fn store(
 
 fn open(folder: &Path) -> Result<Connection, Failure> {
     fs::create_dir_all(folder)?;
+    if !folder.join(DATABASE).exists() {
+        File::create(folder.join(UNFILLED))?;
+    }
     let connection = Connection::open(folder.join(DATABASE))?;
     connection.execute_batch(
         "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON",

@@ -29,7 +29,7 @@ enum Round {
 }
 
 impl Store {
-    /// Returns once all peers have been heard in the reserve's absence, and have no more.
+    /// Asks in the reserve's absence until all peers have no more, and again if the copy is discarded.
     pub(super) async fn refill(
         &self,
         clock: &impl Clock,
@@ -42,7 +42,11 @@ impl Store {
             }
             match self.round(federation, key, is_disk_short()).await {
                 Ok(Round::Grown) => {}
-                Ok(Round::Level) => return,
+                Ok(Round::Level) => {
+                    while self.is_filled() {
+                        clock.sleep(MIRROR_REFILL_GAP).await;
+                    }
+                }
                 Ok(Round::Open) | Err(_) => clock.sleep(MIRROR_REFILL_GAP).await,
             }
         }
@@ -70,6 +74,9 @@ impl Store {
         }
         let is_all = pages.len() + 1 >= federation.n();
         if records.is_empty() {
+            if is_all || pages.iter().filter(|it| it.is_empty()).count() + 1 >= federation.t() {
+                self.note_filled().await?;
+            }
             return Ok(if is_all { Round::Level } else { Round::Open });
         }
         let add = move |log: Log| match log.head()? == held {
