@@ -1,9 +1,13 @@
 //! A backup is one file: a snapshot of the database, with the reserve's key in one more table.
 
 use std::{
+    ffi::OsString,
     fs::{self, File, Permissions},
     io,
-    os::unix::fs::PermissionsExt,
+    os::unix::{
+        ffi::{OsStrExt, OsStringExt},
+        fs::PermissionsExt,
+    },
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -43,8 +47,10 @@ pub fn back_up(folder: &Path, file: &Path) -> io::Result<u64> {
     let source =
         if fs::exists(&database)? { read_only(&database) } else { Connection::open_in_memory() };
     let copy = snapshot(&source.map_err(io::Error::other)?, draft.path())?;
-    copy.execute_batch("CREATE TABLE backup_key (seed BLOB NOT NULL) STRICT")
-        .and_then(|()| copy.execute("INSERT INTO backup_key VALUES (?)", [key.seed()]))
+    let spare = SpareLog::beside(draft.path(), &key.public())?;
+    let row = (key.seed(), spare.0.as_os_str().as_bytes());
+    copy.execute_batch("CREATE TABLE backup_key (seed BLOB NOT NULL, spare_log BLOB) STRICT")
+        .and_then(|()| copy.execute("INSERT INTO backup_key VALUES (?, ?)", row))
         .map_err(io::Error::other)?;
     // It gets the checks of a restore, or a damaged one could replace the last that is sound.
     key_in(draft.path())?;
@@ -56,7 +62,6 @@ pub fn back_up(folder: &Path, file: &Path) -> io::Result<u64> {
     let length = journal_length(&copy)?;
     let has_log = copy.table_exists(None, "mirror").map_err(io::Error::other)?;
     let head = has_log.then(|| Log(&copy).head()).transpose().map_err(io::Error::other)?;
-    let spare = SpareLog::beside(draft.path(), &key.public())?;
     draft.finish(move |old, _| {
         if !key_in(old).is_ok_and(|it| it.public() == key.public()) {
             return Err(io::Error::other("that file exists, and is no backup of this reserve"));
@@ -68,6 +73,7 @@ pub fn back_up(folder: &Path, file: &Path) -> io::Result<u64> {
             )
         })
     })?;
+    spare.create_for(folder)?;
     let stamp = NamedTempFile::new_in(folder)?;
     // The reserve must be able to read it, whoever has made the backup.
     stamp.as_file().set_permissions(Permissions::from_mode(0o644))?;
@@ -84,11 +90,14 @@ pub struct Restoration {
     draft: TempPath,
     folder: PathBuf,
     commits: u64,
+    /// The spare log beside the backup, which becomes the new folder's.
     spare: SpareLog,
+    /// The one that was made with the backup, which may have been copied elsewhere since. Release 0.5 made none.
+    first_spare: Option<SpareLog>,
 }
 
 impl Restoration {
-    /// Checks and copies the backup, with what the spare log beside it adds. It replaces no database.
+    /// Checks and copies the backup, with what its spare log adds. It replaces no database.
     pub fn begin(file: &Path, folder: &Path) -> io::Result<Self> {
         let (key, commits) = (key_in(file)?, commits_in(file)?);
         let wal = folder.join(format!("{DATABASE}-wal"));
@@ -111,14 +120,30 @@ impl Restoration {
         }
         let draft = NamedTempFile::with_prefix_in(DRAFT_PREFIX, folder)?.into_temp_path();
         let copy = snapshot(&read_only(file).map_err(io::Error::other)?, &draft)?;
+        let first_spare = copy.query_row("SELECT spare_log FROM backup_key", (), |row| row.get(0));
+        let first_spare = first_spare.ok().map(|it| SpareLog(OsString::from_vec(it).into()));
         copy.execute_batch("PRAGMA secure_delete = ON; DROP TABLE backup_key")
             .map_err(io::Error::other)?;
         let book = Book::open(copy, key, Terms::default(), 0)?;
         // A draft needs no log beside it.
         book.tables.0.pragma_update(None, "journal_mode", "MEMORY").map_err(io::Error::other)?;
         let spare = SpareLog::beside(file, &book.identity.public())?;
-        spare.replay(&book.tables.0, &book.identity)?;
-        Ok(Self { book, draft, folder: folder.into(), commits, spare })
+        let it = Self { book, draft, folder: folder.into(), commits, spare, first_spare };
+        it.replay_spare_logs().map(|()| it)
+    }
+
+    /// The spare log that was made with the backup, if it is no longer there.
+    pub fn missing_spare_log(&self) -> Option<&Path> {
+        self.first_spare.as_ref().map(|it| it.0.as_path()).filter(|it| !it.exists())
+    }
+
+    fn spare_logs(&self) -> impl Iterator<Item = &SpareLog> {
+        let elsewhere = self.first_spare.iter().filter(|it| **it != self.spare && it.0.exists());
+        elsewhere.chain([&self.spare])
+    }
+
+    fn replay_spare_logs(&self) -> io::Result<()> {
+        self.spare_logs().try_for_each(|it| it.replay(&self.book.tables.0, &self.book.identity))
     }
 
     /// The `named` mint, or else the first that had an account, with the amendments in the backup.
@@ -149,11 +174,13 @@ impl Restoration {
     /// Adds what the spare log has beyond the mirror. Returns whether it has entries that must be left out.
     pub fn add_spare_log(&mut self) -> io::Result<bool> {
         let (book, database) = (&self.book, &self.book.tables.0);
-        self.spare.replay(database, &book.identity)?;
+        self.replay_spare_logs()?;
         let compare = || {
             // The backup may be of a folder that lacked what this one has.
             database.execute("DELETE FROM missed_spells WHERE NOT is_given_up", ())?;
-            let is_left_out = book.compare_with_spare(&self.spare)?;
+            let compare =
+                |is_left_out, spare| book.compare_with_spare(spare).map(|it| it || is_left_out);
+            let is_left_out = self.spare_logs().try_fold(false, compare)?;
             book.give_up_missed_entries().map(|()| is_left_out)
         };
         compare().map_err(io::Error::other)
@@ -161,7 +188,7 @@ impl Restoration {
 
     /// Checks the database and puts it in place. Returns its journal's length.
     pub fn finish(self) -> io::Result<u64> {
-        let Self { book, draft, folder, commits, .. } = self;
+        let Self { book, draft, folder, commits, spare, first_spare } = self;
         let database = &book.tables.0;
         database
             .execute("UPDATE reserve SET commits = max(commits, ?)", [commits])
@@ -170,6 +197,11 @@ impl Restoration {
         let length = journal_length(database)?;
         drop(book);
         commits_in(&draft)?;
+        // One that is lost stays missing until the next backup. The medium may not be writable.
+        if first_spare.as_ref() != Some(&spare) {
+            _ = spare.create_for(&folder);
+        }
+        spare.assign_to(&folder)?;
         draft.persist_noclobber(folder.join(DATABASE))?;
         folder::sync_names(&folder).map(|()| length)
     }
@@ -201,10 +233,17 @@ fn snapshot(source: &Connection, draft: &Path) -> io::Result<Connection> {
     copy().map_err(io::Error::other)
 }
 
-/// Whether the journal of `new` begins with all of that of `old`.
+/// Whether the journal of `new` begins with all of that of `old`. If they are equal, the longer log is the later.
 fn extends(new: &Connection, old: &Connection) -> rusqlite::Result<bool> {
     if !old.table_exists(None, "journal")? {
         return Ok(true);
+    }
+    let end = |it: &Connection| match it.table_exists(None, "mirror")? {
+        true => Log(it).last().map(|it| it.map(|it| (it.header.journal_length, it.head().number))),
+        false => Ok(None),
+    };
+    if end(new)?.is_some_and(|it| end(old).is_ok_and(|old| Some(it) < old)) {
+        return Ok(false);
     }
     let query = "SELECT id FROM journal ORDER BY number";
     let (mut old, mut new) = (old.prepare(query)?, new.prepare(query)?);

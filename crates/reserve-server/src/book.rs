@@ -21,6 +21,7 @@ use crate::{
     basis::Bases,
     endorsements::{Delivery, Endorsements, stands},
     mirror::recorder::Recorder,
+    rations::Rations,
     tables::{self, Tables},
 };
 
@@ -43,6 +44,7 @@ pub(crate) struct Book {
     /// A book in memory has no mirror.
     pub recorder: Option<Recorder>,
     pub bases: Bases,
+    pub rations: Rations,
     mints: BTreeMap<Account, Mint>,
 }
 
@@ -84,6 +86,7 @@ impl Book {
             bank_calls: BTreeSet::new(),
             recorder: None,
             bases: Bases::new(),
+            rations: Rations::new(),
             mints,
         };
         let mut number = 0;
@@ -91,6 +94,7 @@ impl Book {
             number += 1;
             count(&mut book.mints, &movement);
             book.bases.note(number, &movement);
+            book.rations.note(&movement);
         };
         book.tables.replay(note).map_err(io::Error::other)?;
         book.load_amendments().map_err(io::Error::other)?;
@@ -324,6 +328,7 @@ impl Book {
         count(&mut self.mints, movement);
         tables.add_movement(movement.id(&self.identity.public()), movement)?;
         self.bases.note(tables.length(), movement);
+        self.rations.note(movement);
         let Some(payee) = to else { return Ok(()) };
         self.keep_enrolled(payee)?;
         self.collect_arrears(payee)

@@ -37,10 +37,30 @@ pub fn save_identity(folder: &Path, key: &SigningKey) -> io::Result<()> {
 
 /// Takes the keeper's word that the stopped reserve in `folder` is to go on, although it may be a copy.
 ///
-/// Returns how many movements its journal has.
+/// Returns how many movements its journal has. It fails if the folder is known to lack entries that no pin covers.
 pub fn confirm(folder: &Path) -> io::Result<u64> {
+    vouch(folder, false)
+}
+
+/// [`confirm`], which gives such entries up.
+pub fn confirm_with_loss(folder: &Path) -> io::Result<u64> {
+    vouch(folder, true)
+}
+
+fn vouch(folder: &Path, accepts_loss: bool) -> io::Result<u64> {
     let (mut book, anchorage, _, _lock) = open(folder, read_key(folder)?, Terms::default())?;
-    anchorage.transact(&mut book, |book| book.vouch().map(|()| book.tables.length()))
+    let vouch = |book: &mut Book| {
+        book.follow_backup()?;
+        let may_go_on = accepts_loss || !book.misses_entries()?;
+        may_go_on.then(|| book.vouch().map(|()| book.tables.length())).transpose()
+    };
+    anchorage.transact(&mut book, vouch)?.ok_or_else(|| {
+        io::Error::other(
+            "a guardian or the spare log has entries that this folder lacks, such as those made \
+             alone. Restore again into an empty folder, with all guardians up. To give those \
+             entries up for good, add --accept-loss",
+        )
+    })
 }
 
 /// The mints that have accounts at the stopped reserve in `folder`.
@@ -64,7 +84,12 @@ pub(crate) fn open(
     terms: Terms,
 ) -> io::Result<(Book, Anchorage, Watermark, File)> {
     let lock = File::create(folder.join("lock"))?;
-    let in_use = |_| io::Error::other(format!("another reserve is using {}", folder.display()));
+    let in_use = |_| {
+        let folder = folder.display();
+        io::Error::other(format!(
+            "another reserve is using {folder}, and this takes a stopped reserve"
+        ))
+    };
     lock.try_lock().map_err(in_use)?;
     let database = folder.join(DATABASE);
     let is_version_0 = is_bare(&Zeroizing::new(fs::read(folder.join(KEY_FILE))?));
@@ -93,6 +118,7 @@ pub(crate) fn open(
         draft(folder, &[KEY_LINE, book.identity.seed()])?.persist(folder.join(KEY_FILE))?;
     }
     sync_names(folder)?;
+    book.tables.2.learn(&book.tables.0).map_err(io::Error::other)?;
     book.recorder = Some(Recorder::new(&book.tables.0, folder).map_err(io::Error::other)?);
     let anchorage = Anchorage::open(folder, &mut book)?;
     Ok((book, anchorage, watermark, lock))

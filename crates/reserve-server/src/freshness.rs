@@ -23,9 +23,9 @@ use axum::{
 use harbormint_protocol::{Account, Digest, Federation, FederationId, GuardianId, Nonce, encode};
 use harbormint_recovery::reserve_cursor::{self, Comparison, EraOrder, ReserveCursor};
 use harbormint_reserve::{
-    Awaited, Cursor, CursorReport, KeepersWord, Rejection, Standing, Status,
+    Awaited, Cursor, CursorReport, KeepersWord, Rejection, SingleCopy, Standing, Status,
     limits::{ANSWER_HOLD, AWAITED_HOLD, DEPOSIT_LEASE},
-    wire::{Challenge, Signed},
+    wire::{Challenge, Signed, Statement},
 };
 use harbormint_transport::Source;
 use serde::Deserialize;
@@ -44,7 +44,8 @@ use crate::{
 pub(crate) fn routes() -> Router<Arc<Desk>> {
     Router::new()
         .route("/status", get(status))
-        .route("/alone", post(go_alone))
+        .route("/alone", post(go_alone::<KeepersWord, false>))
+        .route("/alone/single-copy", post(go_alone::<SingleCopy, true>))
         .route("/mints/{mint}/awaited", get(awaited))
 }
 
@@ -52,6 +53,8 @@ pub(crate) fn routes() -> Router<Arc<Desk>> {
 pub(crate) struct FreshnessSources {
     /// A reserve without a mint has none, and answers alone.
     witness: Option<FederationId>,
+    /// The first mint that had an account, which is all that an early backup knows.
+    first: Option<FederationId>,
     mints: BTreeMap<FederationId, watch::Sender<Reports>>,
     /// See [`Awaited::uptime_ms`].
     uptime: Uptime,
@@ -110,7 +113,8 @@ impl FreshnessSources {
                 Reports { cursor, federation, has_links_at, returned, generations, misses_entries },
             )
         };
-        let witness = named.or(mints.first().map(Federation::id));
+        let first = mints.first().map(Federation::id);
+        let witness = named.or(first);
         let mints = BTreeMap::from_iter(
             mints.iter().map(reports).map(|(id, it)| (id, watch::Sender::new(it))),
         );
@@ -120,11 +124,15 @@ impl FreshnessSources {
         if let Some(mint) = witness {
             tracing::info!(%mint, "members wait until this mint's guardians have confirmed the journal");
         }
-        Ok(Self { witness, mints, awaited: watch::Sender::new(0), uptime: Uptime::new() })
+        Ok(Self { witness, first, mints, awaited: watch::Sender::new(0), uptime: Uptime::new() })
     }
 
     pub fn witness(&self) -> Option<FederationId> {
         self.witness
+    }
+
+    pub fn first_mint(&self) -> Option<FederationId> {
+        self.first
     }
 
     pub fn hold(&self) -> Hold<'_> {
@@ -179,12 +187,23 @@ impl FreshnessSources {
             let ahead = Comparison { era: EraOrder::Same, pinned: None };
             (0..federation.n()).for_each(|guardian| cursor.hear(guardian, ahead));
             tracing::error!(
-                "this folder lacks entries that the reserve has made alone. Start the newest \
+                "this folder lacks entries that no pin covers, such as those made alone. Start the newest \
                  folder, or see \"Restoring a backup\" in docs/reserve.md. To give those entries \
-                 up, stop the reserve and run `harbormint reserve confirm`"
+                 up, stop the reserve and run `harbormint reserve confirm --accept-loss`"
             );
             true
         });
+    }
+
+    /// Waits for the guardians again, as after a start.
+    pub fn withdraw_word(&self) {
+        for mint in self.mints.keys() {
+            self.change(*mint, |Reports { cursor, federation, .. }| {
+                if cursor.word_at().is_some() {
+                    *cursor = ReserveCursor::new(federation.n(), federation.t());
+                }
+            });
+        }
     }
 
     fn ask_for_pin(&self, length: u64) {
@@ -372,16 +391,24 @@ async fn status(
     Ok(Json(desk.sign(Status { nonce, run: desk.run, length, standing, unit })))
 }
 
-async fn go_alone(
+async fn go_alone<W: Statement + Into<KeepersWord>, const IS_SINGLE_COPY: bool>(
     State(desk): State<Arc<Desk>>,
     Extension(caller): Extension<Caller>,
-    body: Result<Json<Signed<KeepersWord>>, JsonRejection>,
+    body: Result<Json<Signed<W>>, JsonRejection>,
 ) -> Reply<()> {
     let Json(word) = body.map_err(malformed)?;
     let _payment = caller.book.pay(price::SIGNATURE).await;
-    let word = word.open(&desk.identity.public()).ok_or(Rejection::BadSignature)?;
+    let word = word.open(&desk.identity.public()).ok_or(Rejection::BadSignature)?.into();
     if word.run != desk.run {
         return Err(Rejection::OtherRun.into());
+    }
+    let prepare = |book: &mut Book| Ok((book.follow_backup()?, book.prepare_spare(IS_SINGLE_COPY)));
+    let (misses_entries, is_ready) = desk.work(prepare, ()).await?;
+    if misses_entries {
+        desk.witnesses.miss_entries();
+    }
+    if !is_ready && desk.witnesses.standing() != Standing::Outdated {
+        return Err(Rejection::NoSpareLog.into());
     }
     for mint in desk.witnesses.mints.keys() {
         desk.witnesses.change(*mint, |it| {

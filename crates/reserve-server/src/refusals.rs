@@ -37,8 +37,9 @@ impl Book {
         self.record_refusal(TransferId(rand::random()), Refusal::NoAmount)
     }
 
-    /// Runs `call`, and adds a [mark](Self::mark) if that has changed any row.
+    /// Runs a `call` of the keeper's, and adds a [mark](Self::mark) if that has changed any row.
     pub fn marked<T>(&mut self, call: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.tables.2.check_small(&self.tables.0)?;
         let changes = self.tables.0.total_changes();
         let answer = call(self)?;
         if self.tables.0.total_changes() > changes {

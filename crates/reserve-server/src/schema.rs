@@ -4,7 +4,7 @@ use harbormint_crypto::ed25519::PublicKey;
 use rusqlite::{Connection, Result};
 
 use crate::{
-    arrears, bank, board, chain, copies, hints, mirror, recorded_tips, refusals,
+    arrears, bank, board, chain, copies, dates, hints, mirror, recorded_tips, refusals,
     tables::{Tables, decoded},
 };
 
@@ -27,6 +27,7 @@ const PARTS: &[&str] = &[
     bank::SCHEMA,
     bank::members::SCHEMA,
     bank::statement::SCHEMA,
+    dates::SCHEMA,
     bank::teller::SCHEMA,
     harbormint_mirror::Log::SCHEMA,
     mirror::alone::SCHEMA,
@@ -123,7 +124,7 @@ pub(crate) fn version(connection: &Connection) -> Result<Option<u32>> {
 
 /// Brings a new or released database to [`VERSION`]. It is one transaction, so a crash undoes it.
 pub(crate) fn migrate(tables: &Tables, identity: &PublicKey) -> Result<()> {
-    let Tables(connection, _) = tables;
+    let Tables(connection, ..) = tables;
     connection.execute_batch(PRAGMAS)?;
     let transaction = connection.unchecked_transaction()?;
     let found = version(connection)?;
@@ -145,11 +146,11 @@ pub(crate) fn migrate(tables: &Tables, identity: &PublicKey) -> Result<()> {
         copies::add_checksum(connection)?;
         connection.pragma_update(None, "user_version", VERSION)?;
     }
-    connection.execute_batch(bank::statement::UNDATED)?;
+    connection.execute_batch(dates::UNDATED)?;
     transaction.commit()
 }
 
-fn copy_from_0(tables @ Tables(connection, _): &Tables) -> Result<()> {
+fn copy_from_0(tables @ Tables(connection, ..): &Tables) -> Result<()> {
     let mut journal = connection.prepare("SELECT movement, id FROM journal_0 ORDER BY number")?;
     journal
         .query_map((), |row| tables.add_movement(row.get(1)?, &decoded(row)?))?

@@ -53,7 +53,7 @@ use crate::{
     freshness::{FreshnessSources, Hold},
     merit::Known,
     metrics::Metrics,
-    mirror::{alone::SpareWriter, server::Mirror, spare::SpareLog},
+    mirror::server::Mirror,
     price,
     verdicts::Authorized,
 };
@@ -124,10 +124,7 @@ async fn run(
 
     let mints = book.tables.mints().map_err(io::Error::other)?;
     let witnesses = Arc::new(FreshnessSources::new(&mints, witness)?);
-    let compare = |book: &mut Book| {
-        SpareLog::of(&folder).map(|it| book.compare_with_spare(&it)).transpose()?;
-        book.misses_entries()
-    };
+    let compare = |book: &mut Book| book.follow_backup().and(book.misses_entries());
     if anchorage.transact(&mut book, compare)? {
         witnesses.miss_entries();
     }
@@ -140,10 +137,10 @@ async fn run(
         ready(response)
     };
     let mirror = Arc::new(Mirror::new(&folder, &book)?);
-    let (written, standing, spare) = (mirror.clone(), witnesses.clone(), SpareWriter::new(&folder));
+    let (written, standing) = (mirror.clone(), witnesses.clone());
     let keeper = tokio::task::spawn_blocking(move || {
         let _lock = lock;
-        keep(book, &anchorage, watermark, waiting, &commits, (&written, spare), &standing)
+        keep(book, &anchorage, watermark, waiting, &commits, &written, &standing)
     });
     let (run, key) = (Nonce(rand::random()), identity.public());
     let desk =
@@ -240,19 +237,20 @@ fn keep(
     mut watermark: Watermark,
     mut waiting: mpsc::Receiver<Call>,
     metrics: &Metrics,
-    (mirror, mut spare): (&Mirror, SpareWriter),
+    mirror: &Mirror,
     witnesses: &FreshnessSources,
 ) -> io::Result<()> {
-    let mut calls = Vec::new();
+    let (mut calls, mut last) = (Vec::new(), Instant::now());
     while waiting.blocking_recv_many(&mut calls, CALLS_PER_COMMIT_MAX) > 0 {
         let began = Instant::now();
+        book.rations.grow(began - std::mem::replace(&mut last, began));
         let work = |book: &mut Book| {
             let length = book.tables.length();
             let tells = calls.drain(..).map(|call| call(book)).collect::<rusqlite::Result<_>>()?;
             if book.tables.length() > length {
                 book.tables.date_new_lines()?;
             }
-            if witnesses.standing() == Standing::Alone && spare.follow_backup(book)? {
+            if book.follow_backup()? {
                 witnesses.miss_entries();
             }
             if let Some(recorder) = &mut book.recorder {
@@ -263,7 +261,9 @@ fn keep(
         let tells: Vec<Tell> = anchorage.transact(&mut book, work)?;
         watermark.raise(anchorage.anchored_commits())?;
         mirror.note_commit(&book)?;
-        spare.note_commit(&book);
+        if !book.copy_to_spare() {
+            witnesses.withdraw_word();
+        }
         metrics.count_commit(began.elapsed());
         tells.into_iter().for_each(|tell| tell());
     }

@@ -20,11 +20,12 @@ use rusqlite::{
 
 use crate::{
     fingerprints::{Fingerprints, Kind, rot},
-    row_sums, schema,
+    row_sums::{self, KnownRows},
+    schema,
 };
 
 /// The database, and what it must hold.
-pub(crate) struct Tables(pub Connection, pub Fingerprints);
+pub(crate) struct Tables(pub Connection, pub Fingerprints, pub KnownRows);
 
 /// An open transaction, with the number of rows that had been changed before it.
 pub(crate) struct Begun(u64);
@@ -64,10 +65,10 @@ impl Tables {
     /// Makes the tables if they are new, and migrates them if they are old.
     pub fn new(connection: Connection, identity: &PublicKey) -> Result<Self> {
         // One commit runs more statements than the 16 that are kept by default.
-        connection.set_prepared_statement_cache_capacity(256);
-        let mut tables = Self(connection, Fingerprints::default());
+        connection.set_prepared_statement_cache_capacity(512);
+        let mut tables = Self(connection, Fingerprints::default(), KnownRows::default());
         schema::migrate(&tables, identity)?;
-        row_sums::watch(&tables.0)?;
+        tables.2 = row_sums::watch(&tables.0)?;
         tables.1 = Fingerprints::of(&tables.0)?;
         tables.sync()?;
         Ok(tables)

@@ -75,6 +75,8 @@ impl Book {
                 let (direction, reference) = (Direction::Debit, Nonce(id.0));
                 let fee = Adjustment { account: payer, direction, amount: fee, reference };
                 self.make(&Movement::Adjustment(fee))?;
+            } else if !self.terms.faucet && !self.rations.admit(&transfer, balance) {
+                return Ok(Err(Rejection::Busy));
             }
         } else if !self.faucet_gives(transfer.amount)? {
             return self.refuse(id, &transfer, Refusal::FaucetLimit);
@@ -178,9 +180,10 @@ impl Book {
 
     /// Refuses for a reason that may pass. Without room for a record, the transfer stays undecided.
     fn refuse(&mut self, id: TransferId, transfer: &Transfer, refusal: Refusal) -> Answer<Verdict> {
-        if !self.tables.take_room_for_refusal(transfer.from)? {
+        if !self.rations.has_shared() || !self.tables.take_room_for_refusal(transfer.from)? {
             return Ok(Err(Rejection::Undecided));
         }
+        self.rations.take_shared();
         self.record_refusal(id, refusal)?;
         Ok(Ok(Verdict { transfer: id, refusal: Some(refusal) }))
     }

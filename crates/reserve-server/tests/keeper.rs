@@ -243,11 +243,6 @@ async fn rot_in_a_waiting_debit_or_the_flag_of_a_copy_stops_a_running_reserve() 
     assert_eq!(unnoticed, [""; 0]);
 }
 
-fn fails(bug: u32, symptom: &str, test: impl Future<Output = ()>) {
-    let runtime = tokio::runtime::Runtime::new().expect("there are threads");
-    harbormint_known_bug::fails(bug, symptom, || runtime.block_on(test));
-}
-
 #[tokio::test]
 async fn a_transfer_that_was_rejected_is_never_made() {
     let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
@@ -266,19 +261,6 @@ async fn after_a_flood_an_overdraft_is_undecided_until_it_expires() {
     assert_eq!(reserve.transfer(overdraft).await, Err(Rejection::Undecided.into()));
     kept.enter(Credit, cast.account(), 5).await.unwrap();
     assert_eq!(reserve.transfer(overdraft).await, Err(Refusal::Expired.into()));
-}
-
-#[test]
-fn one_unit_does_not_grow_the_journal_without_end() {
-    fails(231, "each was stored", async {
-        let kept @ Kept { cast, reserve, .. } = &Kept::start(Terms::default().transfer_fee.0).await;
-        kept.enter(Credit, cast.account(), 1).await.unwrap();
-        for number in 0..100 {
-            let (to, deposit) = (cast.account(), cast.deposit(1, number).transfer);
-            let _ = reserve.transfer(cast.sign(Transfer { to, claim: None, ..deposit })).await;
-        }
-        assert!(kept.rows("journal") <= 100, "each was stored");
-    });
 }
 
 /// A reserve in memory goes back as the image of a whole disk does.

@@ -85,6 +85,16 @@ pub struct KeepersWord {
     pub length: u64,
 }
 
+/// The same word, for a reserve that is to answer even if it cannot copy its entries to a second disk.
+#[derive(Clone, Copy, BorshSerialize, Serialize, Deserialize)]
+pub struct SingleCopy(pub KeepersWord);
+
+impl From<SingleCopy> for KeepersWord {
+    fn from(SingleCopy(word): SingleCopy) -> Self {
+        word
+    }
+}
+
 impl CursorReport {
     /// The report of `guardian`, whose key is `identity`.
     pub fn sign(
@@ -115,4 +125,8 @@ impl Statement for Status {
 /// The keeper gives it with the reserve's own key.
 impl Statement for KeepersWord {
     const DOMAIN: &str = "harbormint/1/reserve/alone";
+}
+
+impl Statement for SingleCopy {
+    const DOMAIN: &str = "harbormint/1/reserve/single-copy";
 }

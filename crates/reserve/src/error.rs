@@ -86,6 +86,8 @@ pub enum Rejection {
     OtherRow,
     #[error("the account's owner has not asked for this debit")]
     Unasked,
+    #[error("the reserve cannot write a spare log beside its last backup")]
+    NoSpareLog,
 }
 
 impl Error {

@@ -7,7 +7,7 @@ use reqwest::{Method, RequestBuilder};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    Adjustment, Error, KeepersWord, Status,
+    Adjustment, Error, KeepersWord, SingleCopy, Status,
     client::{forged, send, unreachable},
     wire::{Signed, Statement, Verdict},
 };
@@ -49,10 +49,12 @@ impl Keeper<'_> {
     ///
     /// Returns its status afterwards, which tells whether it has taken the word.
     pub async fn go_alone(self) -> Result<Status, Error> {
-        let Status { run, length, .. } = self.status().await?.ok_or_else(forged)?;
-        let word = Signed::new(self.identity, KeepersWord { run, length });
-        send::<()>(self.call(Method::POST, "/alone")?.json(&word)).await?;
-        self.status().await?.ok_or_else(forged)
+        self.give_word("/alone", |word| word).await
+    }
+
+    /// [`Self::go_alone`], even if the reserve cannot write its spare log.
+    pub async fn go_alone_with_a_single_copy(self) -> Result<Status, Error> {
+        self.give_word("/alone/single-copy", SingleCopy).await
     }
 
     /// Signs and posts `order`, and returns the reserve's signed answer if it `is_to_this` order.
@@ -65,6 +67,17 @@ impl Keeper<'_> {
         let call = self.call(Method::POST, path)?.json(&Signed::new(self.identity, order));
         let signed: Signed<A> = send(call).await?;
         signed.open(&self.identity.public()).filter(is_to_this).ok_or_else(forged)
+    }
+
+    async fn give_word<W: Statement + Serialize>(
+        self,
+        path: &str,
+        kind: fn(KeepersWord) -> W,
+    ) -> Result<Status, Error> {
+        let Status { run, length, .. } = self.status().await?.ok_or_else(forged)?;
+        let word = Signed::new(self.identity, kind(KeepersWord { run, length }));
+        send::<()>(self.call(Method::POST, path)?.json(&word)).await?;
+        self.status().await?.ok_or_else(forged)
     }
 
     async fn enter(self, path: &str, adjustment: Adjustment) -> Result<(), Error> {

@@ -31,7 +31,7 @@ use harbormint_protocol::{
 
 pub use board::{Board, FreshMinutes, LinkReport, Minutes};
 pub use client::HttpReserve;
-pub use cursor::{Awaited, Cursor, CursorReport, KeepersWord, Standing, Status};
+pub use cursor::{Awaited, Cursor, CursorReport, KeepersWord, SingleCopy, Standing, Status};
 pub use error::{Error, Refusal, Rejection};
 pub use excerpts::{Question, Subject};
 pub use hints::{Hint, Hints};

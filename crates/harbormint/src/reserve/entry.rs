@@ -99,13 +99,24 @@ impl Access {
         Ok((keeper, status))
     }
 
-    pub async fn go_alone(self) -> Result<()> {
+    pub async fn go_alone(self, is_single_copy: bool) -> Result<()> {
         let identity = self.key()?;
         let (keeper, _) = self.greet(&identity).await?;
         let spare = SpareLog::of(&self.data);
         let last = || spare.as_ref()?.last().ok()?;
         let before = last();
-        match keeper.go_alone().await?.standing {
+        let status = match is_single_copy {
+            true => keeper.go_alone_with_a_single_copy().await,
+            false => keeper.go_alone().await,
+        };
+        if let Err(error @ Error::Rejected(Rejection::NoSpareLog)) = &status {
+            bail!(
+                "{error}, so entries that it made alone could be lost unnoticed. Make a backup to a \
+                 folder on another disk that the reserve can write, and repeat this command. If \
+                 there is no such disk, add --single-copy"
+            );
+        }
+        match status?.standing {
             Standing::Alone => {
                 say(
                     "The reserve answers without its guardians, until it stops or they are back. It takes \

@@ -18,7 +18,7 @@ use entry::{Access, Entry};
 use harbormint_protocol::{Amount, Federation, parse_amount};
 use harbormint_reserve::{Direction, Terms};
 use harbormint_reserve_server::{
-    Config, back_up, common_unit, confirm, identity, registered_mints, serve,
+    Config, back_up, common_unit, confirm, confirm_with_loss, identity, registered_mints, serve,
 };
 use harbormint_transport::http;
 
@@ -83,7 +83,13 @@ enum Order {
     /// Let the running reserve answer although its mint is closed. This lasts until it stops.
     ///
     /// You then answer for its folder being the newest. An older one would pay the same money twice.
-    GoAlone(Access),
+    GoAlone {
+        /// Go on even if it cannot copy its entries to the spare log. They may then be lost unnoticed.
+        #[arg(long)]
+        single_copy: bool,
+        #[command(flatten)]
+        access: Access,
+    },
     /// Write the key and the database to one file that only you can read. The reserve may be running.
     Backup {
         /// Where to write it. An earlier backup of this reserve is replaced.
@@ -101,6 +107,9 @@ enum Order {
         /// The reserve's folder.
         #[arg(long, env = "HARBORMINT_DATA")]
         data: PathBuf,
+        /// Go on even if a guardian or the spare log has entries that this folder lacks. They are then lost.
+        #[arg(long)]
+        accept_loss: bool,
     },
 }
 
@@ -168,7 +177,7 @@ impl Order {
             Self::Bank(command) => runtime.block_on(command.run()),
             Self::Statement(command) => runtime.block_on(command.run()),
             Self::Teller(command) => runtime.block_on(command.run()),
-            Self::GoAlone(access) => runtime.block_on(access.go_alone()),
+            Self::GoAlone { single_copy, access } => runtime.block_on(access.go_alone(single_copy)),
             Self::Backup { file, data } => {
                 let (to, from) = (file.display(), data.display());
                 let length = back_up(&data, &file)
@@ -179,10 +188,10 @@ impl Order {
                 ))
             }
             Self::Restore(command) => runtime.block_on(command.run()),
-            Self::Confirm { data } => {
-                let length = confirm(&data).with_context(|| {
-                    format!("{} is not confirmed: that takes a stopped reserve", data.display())
-                })?;
+            Self::Confirm { data, accept_loss } => {
+                let confirm = if accept_loss { confirm_with_loss } else { confirm };
+                let length = confirm(&data)
+                    .with_context(|| format!("{} is not confirmed", data.display()))?;
                 say(&format!("The reserve goes on from this folder, after movement {length}."))
             }
         }

@@ -52,12 +52,18 @@ fn parse_via(text: &str) -> Result<Urls> {
 
 /// Returns the journal's length.
 fn finish(mut restoration: Restoration, left_out: usize) -> Result<u64> {
+    if let Some(file) = restoration.missing_spare_log() {
+        say(&format!(
+            "The backup's spare log {} is missing. If the reserve has answered alone since the \
+             backup, those entries may be missing too. Then put the latest copy of that file beside \
+             the backup and restore again, or see \"If entries are lost\" in docs/reserve.md.",
+            file.display()
+        ))?;
+    }
     if restoration.add_spare_log()? && left_out == 0 {
-        say(
-            "The spare log beside the backup has entries that were made alone, and that do not go on \
+        say("The backup's spare log has entries that were made alone, and that do not go on \
              from this journal. They are left out. Restore your latest backup, or see \"If entries \
-             are lost\" in docs/reserve.md.",
-        )?;
+             are lost\" in docs/reserve.md.")?;
     }
     Ok(restoration.finish()?)
 }
@@ -80,8 +86,7 @@ impl Command {
             ))?;
         }
         say(&format!(
-            "{to} holds the journal up to movement {length}, {holds}. If the reserve has answered \
-             alone since the backup, its spare log had to be beside that. Start the reserve on it, and \
+            "{to} holds the journal up to movement {length}, {holds}. Start the reserve on it, and \
              go on with \"Restoring a backup\" in docs/reserve.md."
         ))
     }
@@ -102,7 +107,7 @@ impl Command {
         self.find_guardians(&witness).await;
         let (mut heard, mut needed) = (restoration.catch_up(&witness).await?, witness.t());
         let left_out = heard.left_out;
-        // Only a witness's guardians get records, so a mint that has later ones has taken that part over.
+        // A witness's guardians get each record first, so a mint that has later ones has taken that part over.
         for mint in
             restoration.mints()?.into_iter().filter(|it| !is_named && it.id() != witness.id())
         {

@@ -47,6 +47,7 @@ mod readiness;
 mod relay;
 mod reserve_confirmed;
 mod reserve_copies;
+mod reserve_drawn;
 mod reserve_files;
 mod reserve_lost;
 mod reserve_restored;

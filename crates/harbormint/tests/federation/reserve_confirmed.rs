@@ -29,7 +29,7 @@ use crate::{
 
 const PAYEE: Account = Account([9; 32]);
 
-fn take_image(local: &mut Local) {
+pub fn take_image(local: &mut Local) {
     local.kill(Node::Reserve).unwrap();
     image(local.layout().data(Node::Reserve), local.layout().root().join("old"));
     local.start_all().unwrap();
@@ -42,7 +42,7 @@ async fn undo(local: &mut Local, member: &Member, change: impl AsyncFnOnce()) ->
     start_image(local, member).await
 }
 
-async fn start_image(local: &mut Local, member: &Member) -> Standing {
+pub async fn start_image(local: &mut Local, member: &Member) -> Standing {
     lose_the_disk(local);
     fs::rename(local.layout().root().join("old"), local.layout().data(Node::Reserve)).unwrap();
     local.start_all().unwrap();
@@ -74,7 +74,7 @@ fn leave_a_record_behind(local: &mut Local) {
     Log(&copy).put(&Record::seal(&key, header, &[])).unwrap();
 }
 
-fn until_open(local: &Local) {
+pub fn until_open(local: &Local) {
     until_all(local, |_| true);
     wait_until(|| local.guardians().all(|node| local.get(node, "/ready").is_ok()));
 }
@@ -90,6 +90,31 @@ fn an_image_that_lacks_a_change_which_moved_no_money_is_outdated_and_erases_noth
         office.refused("teller list");
         restore(local, &office.shell, RESTORE);
         office.keeper("teller add Kiosk --limit 60.00");
+    });
+}
+
+/// Release 0.5 gave such a change no line, and confirmed it once the guardians had stored it.
+#[test]
+fn an_image_that_lacks_a_record_of_release_0_5_is_outdated_until_it_is_confirmed() {
+    with_federation(4, async |local, member| {
+        credit_payee(local, 100);
+        until_mirrored(local, 0..4);
+        local.kill(Node::Reserve).unwrap();
+        let key = harbormint_reserve_server::read_key(&local.layout().data(Node::Reserve)).unwrap();
+        let copies =
+            [0, 1, 2, 3].map(|it| Connection::open(mirror_of(local, it).join("log.sqlite")));
+        let copies = copies.map(Result::unwrap);
+        let last = Log(&copies[0]).last().unwrap().unwrap();
+        let header = Header { previous: last.head(), ..last.header };
+        let record = Record::seal(&key, header, &9_u32.to_le_bytes());
+        copies.iter().for_each(|it| _ = Log(it).put(&record).unwrap());
+        local.start_all().unwrap();
+        until_standing(&member, Standing::Outdated).await;
+        local.kill(Node::Reserve).unwrap();
+        assert!(Shell::new().fail(&on_folder(local, "confirm")).contains("Restore again"));
+        Shell::new().succeed(&on_folder(local, "confirm --accept-loss"));
+        local.start_all().unwrap();
+        credit_payee(local, 50);
     });
 }
 

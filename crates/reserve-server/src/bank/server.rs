@@ -12,6 +12,7 @@ use harbormint_reserve::{BankAccount, Enrolled, Enrolment, Rejection, wire::Sign
 
 use crate::{
     book::Book,
+    mirror::free_calls::FreeCall,
     price,
     server::{Caller, Desk, Reply, malformed},
 };
@@ -91,10 +92,10 @@ async fn enrol(
     // A wallet pays a cash-out address as soon as it has it, and only this row says whose that is.
     // A reference is derived, and money that comes for a lost one waits for the next enrolment.
     let needs_mark = asked.payee.is_some();
+    let free = FreeCall { source: caller.source, member: asked.member, needs_mark };
     let enrol = move |book: &mut Book| book.enrol_self(asked, unit.as_ref());
-    let work = move |book: &mut Book| {
-        Ok((book.for_free(needs_mark, enrol)?, book.bases.of_marks(needs_mark)))
-    };
+    let work =
+        move |book: &mut Book| Ok((book.for_free(free, enrol)?, book.bases.of_marks(needs_mark)));
     let (enrolled, basis) = desk.call(payment, work).await?;
     let enrolled = enrolled?;
     hold.until_pinned(basis).await?;

@@ -1,4 +1,4 @@
-//! When each line of the journal was made, and what for. Only the keeper's statements use this.
+//! What each line of the journal was made for. Only the keeper's statements use this.
 //!
 //! None of it is in the journal, which is public, and whose hashes must not depend on a clock.
 
@@ -6,41 +6,19 @@ use harbormint_bank::{
     Payout,
     orders::{Line, Outcome},
 };
-use harbormint_protocol::{Amount, Nonce};
+use harbormint_protocol::Nonce;
 use harbormint_reserve::{Adjustment, Direction, Holding, Movement};
 use rusqlite::Result;
 
-use crate::{book::Book, tables::Tables};
+use crate::book::Book;
 
-/// `journal_times` has how the journal stood at the end of each second in which it grew.
 pub(crate) const SCHEMA: &str = "
-    CREATE TABLE IF NOT EXISTS journal_times (
-        time INTEGER PRIMARY KEY,
-        length INTEGER NOT NULL,
-        supply INTEGER NOT NULL
-    ) STRICT;
-    CREATE INDEX IF NOT EXISTS journal_times_by_length ON journal_times (length);
     CREATE TABLE IF NOT EXISTS journal_causes (
         reference BLOB PRIMARY KEY,
         kind TEXT NOT NULL,
         name TEXT NOT NULL
     ) STRICT, WITHOUT ROWID;
 ";
-
-/// Puts the lines of earlier releases before every date.
-pub(crate) const UNDATED: &str = "
-    INSERT OR IGNORE INTO journal_times
-    SELECT 0, (SELECT coalesce(max(number), 0) FROM journal), supply FROM reserve
-";
-
-impl Tables {
-    /// Dates the lines that have no time yet. A clock that goes back does not reorder them.
-    pub fn date_new_lines(&self) -> Result<()> {
-        let replace = "REPLACE INTO journal_times
-                       SELECT max(unixepoch(), max(time)), ?, ? FROM journal_times";
-        self.write(replace, (self.length(), self.supply()?.0))
-    }
-}
 
 impl Book {
     pub(super) fn note_cause(&self, reference: Nonce, (kind, name): (&str, &str)) -> Result<()> {
@@ -50,18 +28,14 @@ impl Book {
 
     /// How the journal stood before the Unix time `time_s`.
     pub(super) fn standing_before(&self, time_s: i64) -> Result<Outcome> {
-        let query = "SELECT length, supply FROM journal_times WHERE time < max(?, 1)
-                     ORDER BY time DESC LIMIT 1";
-        let found = self.tables.read(query, [time_s], |row| row.try_into())?;
-        let (length, supply) = found.unwrap_or_default();
-        Ok(Outcome::Standing { length, supply: Amount(supply) })
+        let (length, supply) = self.tables.standing_before(time_s)?;
+        Ok(Outcome::Standing { length, supply })
     }
 
     /// The page of the journal that follows its first `after` lines.
     pub(super) fn lines(&self, after: u64) -> Result<Outcome> {
         let line = |(movement, number): (Movement, u64)| {
-            let query = "SELECT time FROM journal_times WHERE length >= ? ORDER BY length LIMIT 1";
-            let time_s = self.tables.read(query, [number], |row| row.get(0))?.filter(|it| *it > 0);
+            let time_s = self.tables.time_of(number)?;
             let (from, to, amount) = movement.flow().unwrap_or_default();
             let (kind, details) = match movement {
                 Movement::Transfer(_) if from.is_none() => ("play money", String::new()),

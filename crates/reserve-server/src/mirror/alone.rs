@@ -1,16 +1,14 @@
 //! Keeps what the reserve enters alone from being lost unnoticed. No pin covers that.
 //!
 //! 1. Its records name their [`Spell`], and go to the [spare log](super::spare) before any answer.
-//! 2. Each start reads the last record of that, and each guardian shows its own when it reconnects.
+//!    If that fails, the keeper's word lapses, unless it was given for a single copy.
+//! 2. Each start and each backup has the last record of that read, and each guardian shows its own when it reconnects.
 //! 3. A folder that lacks such a record is outdated, until it is restored or its keeper confirms it.
 //!
 //! Nobody else can seal a record, so one guardian is believed. Each spell counts once, so a cheat that
 //! keeps an abandoned one costs the keeper one command.
 
-use std::{
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{sync::Arc, time::SystemTime};
 
 use axum::{Extension, Router, body::Bytes, extract::State, routing::post};
 use harbormint_crypto::ed25519::SigningKey;
@@ -18,7 +16,7 @@ use harbormint_mirror::{Head, Header, Log, RECORD_BYTES_MAX, Record, Spell};
 use harbormint_protocol::decode;
 use rusqlite::Result;
 
-use super::spare::SpareLog;
+use super::{changes, recorder::Recorder, spare::SpareLog};
 use crate::{
     backup,
     book::Book,
@@ -34,6 +32,9 @@ pub(crate) const SCHEMA: &str = "
     ) STRICT;
 ";
 
+/// Release 0.5 confirmed changes that moved no money with no line, so no pin covers those either.
+const BEFORE_MARKS: Spell = Spell([0; 8]);
+
 pub(crate) fn routes() -> Router<Arc<Desk>> {
     Router::new().route("/mirror/last", post(hear_last))
 }
@@ -48,64 +49,88 @@ pub(crate) struct MadeAlone {
 
 impl MadeAlone {
     pub fn of(record: &Record, key: &SigningKey) -> Option<Self> {
-        let spell = record.spell(key).filter(|_| record.open(key).is_some())?;
+        let is_old = changes::are_of_oldest_version(&record.open(key)?);
+        let spell = record.spell(key).or(is_old.then_some(BEFORE_MARKS))?;
         Some(Self { spell, header: record.header, head: record.head() })
     }
 }
 
-/// Keeps the spare log up to date for one run.
+/// How far one run has written the spare log.
+#[derive(Default)]
 pub(crate) struct SpareWriter {
-    folder: PathBuf,
     /// The newest record that needs no more copying.
     copied: u64,
     trouble: Option<String>,
-    /// The only file that it may write: the last that it has compared the folder with.
-    compared: Option<SpareLog>,
+    /// The only file that it may write: the last that it has compared the folder with, and since when it knows that.
+    compared: Option<(SpareLog, SystemTime)>,
+    /// Whether the keeper's word holds without it.
+    is_waived: bool,
 }
 
 impl SpareWriter {
-    pub fn new(folder: &Path) -> Self {
-        Self { folder: folder.into(), copied: 0, trouble: None, compared: None }
-    }
-
-    /// Follows a backup to another place. Returns whether the log there has entries that the folder lacks.
-    pub fn follow_backup(&mut self, book: &Book) -> Result<bool> {
-        let spare = SpareLog::of(&self.folder);
-        let Some(spare) = spare.filter(|it| self.compared.as_ref() != Some(it)) else {
-            return Ok(false);
-        };
-        book.compare_with_spare(&spare)?;
-        (self.compared, self.copied) = (Some(spare), 0);
-        book.misses_entries()
-    }
-
-    /// Members of a mint that has closed for good must still be served, so a failure is only logged.
-    pub fn note_commit(&mut self, book: &Book) {
-        let newest = book.recorder.as_ref().filter(|it| it.spell.is_some()).map(|it| it.newest());
-        let Some(newest) = newest.filter(|it| *it > self.copied) else { return };
-        let Some(spare) = &self.compared else { return };
-        let copied = spare.extend(Log(&book.tables.0), backup::last_record(&self.folder));
-        let trouble = copied.err().map(|it| it.to_string());
-        match &trouble {
-            None => self.copied = newest,
-            Some(_) if trouble == self.trouble => {}
-            Some(error) => {
-                tracing::error!(error, file = %spare.0.display(), "the spare log cannot be written");
-            }
+    /// Returns whether `write` has succeeded, and logs each new failure.
+    fn attempt(&mut self, write: impl FnOnce(&SpareLog) -> Result<()>) -> bool {
+        let Some((spare, _)) = &self.compared else { return false };
+        let trouble = write(spare).err().map(|it| it.to_string());
+        if let Some(error) = trouble.as_ref().filter(|_| trouble != self.trouble) {
+            tracing::error!(error, file = %spare.0.display(), "the spare log cannot be written");
         }
         self.trouble = trouble;
+        self.trouble.is_none()
     }
 }
 
 impl Book {
+    /// Compares the folder with the spare log, once for each backup. Returns whether it lacks entries.
+    pub fn follow_backup(&mut self) -> Result<bool> {
+        let Some(Recorder { folder, spare: writer, .. }) = &self.recorder else { return Ok(false) };
+        let known = writer.compared.as_ref().map(|(_, time)| *time);
+        let time = SpareLog::assigned_at(folder).filter(|it| Some(*it) != known);
+        let Some((time, spare)) = time.and_then(|it| Some((it, SpareLog::of(folder)?))) else {
+            return Ok(false);
+        };
+        self.compare_with_spare(&spare)?;
+        if let Some(Recorder { spare: writer, .. }) = &mut self.recorder {
+            (writer.compared, writer.copied) = (Some((spare, time)), 0);
+        }
+        self.misses_entries()
+    }
+
+    /// Whether the keeper's word may be taken. A reserve that has never had a backup has no second disk to ask for.
+    pub fn prepare_spare(&mut self, is_single_copy: bool) -> bool {
+        let Some(Recorder { folder, spare, .. }) = &mut self.recorder else { return true };
+        let is_waived = is_single_copy || spare.compared.is_none() && backup::age(folder).is_none();
+        let is_ready = is_waived || spare.attempt(SpareLog::try_writing);
+        if is_ready {
+            spare.is_waived = is_waived;
+        }
+        is_ready
+    }
+
+    /// Copies what has been committed alone. Returns whether that may be told.
+    pub fn copy_to_spare(&mut self) -> bool {
+        let Some(recorder) = self.recorder.as_mut().filter(|it| it.spell.is_some()) else {
+            return true;
+        };
+        let (newest, log) = (recorder.newest(), Log(&self.tables.0));
+        let Recorder { folder, spare, .. } = recorder;
+        if newest > spare.copied && spare.attempt(|it| it.extend(log, backup::last_record(folder)))
+        {
+            spare.copied = newest;
+        }
+        newest <= spare.copied || spare.is_waived
+    }
+
     /// Remembers it if this folder lacks the entries up to `made`. Returns whether that is news.
     pub fn compare_with(&self, MadeAlone { spell, header, head }: MadeAlone) -> Result<bool> {
         let log = Log(&self.tables.0);
-        // Every entry has a line, so a record without one is no loss.
-        if head.number < log.first()?
-            || log.find(head)?.is_some()
-            || log.find(header.previous)? == Some(header.journal_length)
-        {
+        let is_no_loss = match spell {
+            // If it has more lines than this folder, the pin decides.
+            BEFORE_MARKS => header.journal_length > self.tables.length(),
+            // Every entry has a line.
+            _ => log.find(header.previous)? == Some(header.journal_length),
+        };
+        if is_no_loss || head.number < log.first()? || log.find(head)?.is_some() {
             return Ok(false);
         }
         let insert = "INSERT OR IGNORE INTO missed_spells VALUES (?, 0)";

@@ -100,6 +100,11 @@ impl Pending {
     }
 }
 
+/// Whether `contents` begin with a change that release 0.5 has made.
+pub(super) fn are_of_oldest_version(contents: &[u8]) -> bool {
+    contents.starts_with(&encode(&OLDEST_VERSION))
+}
+
 /// Shows `visit` the changes that would fill an empty database with the rows of this one.
 pub(super) fn dump(
     connection: &Connection,

@@ -9,6 +9,7 @@
 
 pub(crate) mod alone;
 mod changes;
+pub(crate) mod free_calls;
 pub(crate) mod recorder;
 pub(crate) mod replay;
 pub(crate) mod server;

@@ -9,25 +9,26 @@ use harbormint_crypto::ed25519::SigningKey;
 use harbormint_mirror::{Header, KEPT_BYTES, Log, RECORD_BYTES_MAX, Record, Spell};
 use rusqlite::{Connection, Result};
 
-use super::changes::{self, Pending};
+use super::{
+    alone::SpareWriter,
+    changes::{self, Pending},
+    free_calls::Rooms,
+};
 use crate::{backup, book::Book};
 
 /// What a book on a disk needs to keep its log.
 pub(crate) struct Recorder {
-    pending: Pending,
+    pub(super) pending: Pending,
     /// The next record's, but for what depends on its commit.
     next: Header,
-    folder: PathBuf,
-    /// The [last backup](backup::last_record), and how many free calls this run has recorded since.
-    free_calls: (u64, u32),
+    pub(super) folder: PathBuf,
+    pub(super) spare: SpareWriter,
+    pub(super) rooms: Rooms,
     /// Set while the reserve is alone.
     pub spell: Option<Spell>,
     /// Whether the open transaction gets a record even if it changes nothing.
     pub is_due: bool,
 }
-
-/// The free calls that are recorded between two backups. They take about 15 MB.
-const FREE_CALLS_MAX: u32 = if cfg!(test) { 3 } else { 20_000 };
 
 impl Recorder {
     pub fn new(connection: &Connection, folder: &Path) -> Result<Self> {
@@ -37,7 +38,8 @@ impl Recorder {
             pending,
             next,
             folder: folder.into(),
-            free_calls: (backup::last_record(folder), 0),
+            spare: SpareWriter::default(),
+            rooms: Rooms::default(),
             spell: None,
             is_due: false,
         })
@@ -53,12 +55,9 @@ impl Recorder {
         self.spell = is_alone.then(|| self.spell.unwrap_or_else(|| Spell(rand::random())));
     }
 
-    /// Counts a free call, and returns whether there is room to record it.
-    fn take_room(&mut self) -> bool {
-        let (backup, count) = &mut self.free_calls;
-        let last = backup::last_record(&self.folder);
-        *count = if std::mem::replace(backup, last) == last { count.saturating_add(1) } else { 1 };
-        *count <= FREE_CALLS_MAX
+    /// The journal's length before the open transaction.
+    pub(super) fn committed_length(&self) -> u64 {
+        self.next.journal_length
     }
 
     /// Moves full records from `bytes` to the log, and leaves something for the commit's last.
@@ -101,59 +100,5 @@ impl Book {
             log.shrink(KEPT_BYTES, backup::last_record(&recorder.folder))?;
         }
         Ok(())
-    }
-
-    /// Runs a call that any stranger may make for free, and adds a mark if it changes a row and `needs_mark`.
-    ///
-    /// Strangers must not fill the guardians' disks. So once there is no room for such calls, one that
-    /// moves no money is neither mirrored nor marked.
-    pub fn for_free<T>(
-        &mut self,
-        needs_mark: bool,
-        call: impl FnOnce(&mut Self) -> Result<T>,
-    ) -> Result<T> {
-        let Some(pending) = self.recorder.as_ref().map(|it| it.pending.clone()) else {
-            return call(self);
-        };
-        let (bytes, length) = (pending.lock().len(), self.tables.length());
-        let answer = call(self)?;
-        if pending.lock().len() == bytes {
-            return Ok(answer);
-        }
-        if self.tables.length() == length
-            && !self.recorder.as_mut().is_some_and(Recorder::take_room)
-        {
-            pending.lock().truncate(bytes);
-        } else if needs_mark {
-            let before = self.bases.of_marks(false);
-            self.mark()?;
-            self.bases.excuse_marks_since(before);
-        }
-        Ok(answer)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use harbormint_reserve::Terms;
-
-    use crate::{back_up, book::Book, folder};
-
-    #[test]
-    fn strangers_fill_only_so_much_of_the_mirror_and_the_journal_between_two_backups() {
-        let root = tempfile::tempdir().unwrap();
-        let (path, file) = (root.path().join("reserve"), root.path().join("backup"));
-        let key = folder::identity(&path).unwrap();
-        let (mut book, anchorage, ..) = folder::open(&path, key, Terms::PLAY).unwrap();
-        for round in 1..=2 {
-            for _ in 0..9 {
-                let write =
-                    |book: &mut Book| book.tables.write("REPLACE INTO opened VALUES (x'')", ());
-                anchorage.transact(&mut book, |book| book.for_free(true, write)).unwrap();
-            }
-            let records = book.recorder.as_ref().unwrap().newest();
-            assert_eq!((book.tables.length(), records), (3 * round, 1 + 3 * round));
-            back_up(&path, &file).unwrap();
-        }
     }
 }

@@ -241,6 +241,16 @@ impl Branch {
     }
 }
 
+/// The number of the record that has the journal's last line.
+///
+/// An outdated folder still stores amendments and eras, which forks its log after that record. A
+/// change names a whole row, so the guardians' records can be applied over those of such a fork.
+fn last_with_a_line(log: Log) -> rusqlite::Result<u64> {
+    let query = "SELECT coalesce(min(number), 0) FROM mirror
+                 WHERE journal_length = (SELECT max(journal_length) FROM mirror)";
+    log.0.query_row(query, (), |row| row.get(0))
+}
+
 /// The innermost error, since those of an HTTP client say little.
 fn cause(why: &Failure) -> String {
     std::iter::successors(Some(&**why), |it| Error::source(*it))
@@ -258,9 +268,15 @@ impl Source<'_> {
         let next = self.fetch(Fetch::After(start.number)).await?;
         // The backup is from before there was a log, or of a folder that had gone back.
         if start.number == 0 || next.first().is_none_or(|it| it.header.previous != start) {
-            start = Head::default();
-            applier.clear()?;
-            log.drop_after(0)?;
+            let oldest = self.fetch(Fetch::After(0)).await?;
+            match oldest.first().map_or(0, |it| it.header.previous.number) {
+                0 => {
+                    start = Head::default();
+                    applier.clear()?;
+                }
+                dropped => start = log.head_at(last_with_a_line(log)?.max(dropped))?,
+            }
+            log.drop_after(start.number)?;
         }
         let (whole, mut applied) = (self.download(log, start, goal).await?, start.number);
         while applied < whole {

@@ -1,4 +1,7 @@
 //! Hands the log to the witness's guardians, and counts how much of it t of them have stored.
+//!
+//! A restore that is told of no witness asks the first mint. So that mint's guardians get what the
+//! witness's have stored, and with it the witness's federation file.
 
 use std::{
     collections::BTreeMap,
@@ -24,7 +27,7 @@ use harbormint_reserve::{Error, Rejection, limits::AWAITED_HOLD, wire::Signed};
 use rusqlite::Connection;
 use tokio::{
     sync::watch,
-    time::{Instant, timeout, timeout_at},
+    time::{Instant, sleep_until, timeout, timeout_at},
 };
 
 use crate::{
@@ -170,20 +173,26 @@ async fn poll(
     if is_witness && found.is_none() && held.number >= first.max(1) {
         mirror.ahead.lock().await.entry(guardian).or_insert(false);
     }
-    let confirmed = async {
-        match is_witness {
-            true => _ = desk.witnesses.hold().until_confirmed().await,
-            false => pending().await,
-        }
-    };
+    let confirmed = async { _ = desk.witnesses.hold().until_confirmed().await };
     let may_answer = timeout_at(deadline, confirmed).await.is_ok() && desk.witnesses.may_answer();
     if !may_answer || mirror.written.borrow().is_copy {
         return Err(Rejection::MintUnheard.into());
     }
+    if !is_witness && desk.witnesses.first_mint() != Some(mint) {
+        sleep_until(deadline).await;
+        return Ok(encode(&desk.sign(Offer { nonce, first: 0, records: Some(Vec::new()) })));
+    }
+    if !is_witness {
+        let mut stored = mirror.stored.subscribe();
+        let known = found.map_or(first.saturating_sub(1), |_| held.number);
+        _ = timeout_at(deadline, stored.wait_for(|it| it.number > known)).await;
+    }
     if let Some(journal_length) = found {
-        mirror.hear(federation, guardian, Mark { number: held.number, journal_length });
-        let mut written = mirror.written.subscribe();
-        _ = timeout_at(deadline, written.wait_for(|it| it.newest > held.number)).await;
+        if is_witness {
+            mirror.hear(federation, guardian, Mark { number: held.number, journal_length });
+            let mut written = mirror.written.subscribe();
+            _ = timeout_at(deadline, written.wait_for(|it| it.newest > held.number)).await;
+        }
     } else if !desk.may_replace_logs() {
         // A reserve that is alone only adds to the copies that it goes on from.
         return Err(Rejection::MintUnheard.into());
@@ -191,9 +200,11 @@ async fn poll(
         desk.guard_exports().await?;
     }
     let Head { number, .. } = held;
-    let records = match found.is_some() || number < first {
+    let end = if is_witness { u64::MAX } else { mirror.stored.borrow().number };
+    let mut records = match found.is_some() || number < first {
         true => Some(mirror.read(move |log| log.page(number)).await?),
         false => None,
     };
+    records.iter_mut().for_each(|page| page.retain(|it| it.header.previous.number < end));
     Ok(encode(&desk.sign(Offer { nonce, first, records })))
 }

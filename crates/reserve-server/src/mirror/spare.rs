@@ -9,9 +9,10 @@ use std::{
     io,
     os::unix::{
         ffi::{OsStrExt, OsStringExt},
-        fs::PermissionsExt,
+        fs::{MetadataExt, PermissionsExt, fchown},
     },
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 use harbormint_crypto::ed25519::{PublicKey, SigningKey};
@@ -24,7 +25,7 @@ use super::changes::Applier;
 /// A file in the reserve's folder, which has the spare log's path.
 const POINTER: &str = "spare-log-path";
 
-/// Where the spare log is. The file is made when the reserve first goes alone.
+/// Where the spare log is. Only a backup or a restore makes the file, so one that is missing has been lost.
 #[derive(PartialEq, Eq)]
 pub struct SpareLog(pub PathBuf);
 
@@ -38,6 +39,22 @@ impl SpareLog {
     /// That of the reserve in `folder`, if it has been backed up.
     pub fn of(folder: &Path) -> Option<Self> {
         Some(Self(OsString::from_vec(fs::read(folder.join(POINTER)).ok()?).into()))
+    }
+
+    /// When the reserve in `folder` was last told where its spare log is.
+    pub(crate) fn assigned_at(folder: &Path) -> Option<SystemTime> {
+        fs::metadata(folder.join(POINTER)).and_then(|it| it.modified()).ok()
+    }
+
+    /// Makes the file if it is missing, for the owner of `folder` if this user may give it away.
+    pub(crate) fn create_for(&self, folder: &Path) -> io::Result<()> {
+        let file = match File::create_new(&self.0) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return Ok(()),
+            file => file?,
+        };
+        _ = fchown(&file, Some(fs::metadata(folder)?.uid()), None);
+        file.sync_all()?;
+        self.0.parent().map_or(Ok(()), |it| File::open(it)?.sync_all())
     }
 
     /// Makes it that of the reserve in `folder`.
@@ -56,12 +73,15 @@ impl SpareLog {
         self.open()?.map_or(Ok(None), |it| Log(&it).last())
     }
 
+    /// Fails unless this process can write the file. It changes no record.
+    pub(crate) fn try_writing(&self) -> Result<()> {
+        self.open_to_write()?.pragma_update(None, "user_version", 0)
+    }
+
     /// Durably adds the records of `log` that it lacks, but for the first `backed_up`.
     pub(crate) fn extend(&self, log: Log, backed_up: u64) -> Result<()> {
-        let mut connection = Connection::open(&self.0)?;
-        connection.execute_batch("PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON")?;
+        let mut connection = self.open_to_write()?;
         let transaction = connection.transaction()?;
-        transaction.execute_batch(Log::SCHEMA)?;
         let spare = Log(&transaction);
         let head = spare.head()?;
         let mut number = backed_up.max(log.find(head)?.map_or(0, |_| head.number));
@@ -106,6 +126,12 @@ impl SpareLog {
              without it, move it away",
             self.0.display()
         )))
+    }
+
+    fn open_to_write(&self) -> Result<Connection> {
+        let spare = Connection::open_with_flags(&self.0, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+        spare.execute_batch("PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON")?;
+        spare.execute_batch(Log::SCHEMA).map(|()| spare)
     }
 
     fn open(&self) -> Result<Option<Connection>> {

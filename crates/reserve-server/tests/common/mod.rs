@@ -171,10 +171,10 @@ pub fn run_waiting(cast: &Cast, folder: &Path, calls: impl AsyncFnOnce(HttpReser
     });
 }
 
-/// The same, on its keeper's word.
+/// The same, on its keeper's word, whether or not it has a spare log.
 pub fn run(cast: &Cast, folder: &Path, calls: impl AsyncFnOnce(HttpReserve, String)) {
     run_waiting(cast, folder, async |reserve, url| {
-        cast.keeper(&url).go_alone().await.expect("it has started");
+        cast.keeper(&url).go_alone_with_a_single_copy().await.expect("it has started");
         calls(reserve, url).await;
     });
 }

@@ -170,6 +170,9 @@ impl Book {
 
     /// Also those that are removed.
     pub(super) fn tellers(&self) -> Result<Vec<Teller>> {
+        ["tellers", "teller_terms"]
+            .iter()
+            .try_for_each(|it| crate::row_sums::check(&self.tables.0, it))?;
         self.tables.0.prepare_cached(TELLERS)?.query_map((), teller)?.collect()
     }
 
