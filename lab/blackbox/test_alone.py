@@ -1,10 +1,12 @@
 """What a reserve does while too few guardians are up, and what an older folder then makes of it."""
 
 import os
+import re
 import shutil
 import sqlite3
 import subprocess
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 from known_bug import fails
@@ -58,7 +60,9 @@ class Alone(InTown):
 
     def confirm(self) -> None:
         self.mint.kill("reserve")
-        self.mint.run("reserve", "confirm", "--data=data/reserve")
+        with self.assertRaisesRegex(AssertionError, "Restore again"):
+            self.mint.run("reserve", "confirm", "--data=data/reserve")
+        self.mint.run("reserve", "confirm", "--accept-loss", "--data=data/reserve")
         self.mint.start_reserve()
 
     def restore(self, backup: str) -> None:
@@ -69,9 +73,9 @@ class Alone(InTown):
         self.mint.run("reserve", "confirm", "--data=data/reserve")
         self.mint.start_reserve()
 
-    def credit_alone(self) -> str:
+    def credit_alone(self, *options: str) -> str:
         """Returns what `go-alone` has said."""
-        said = self.town.keeper("go-alone")
+        said = self.town.keeper("go-alone", *options)
         address = self.town.ada("account")["address"]
         self.town.keeper("credit", address, "50.00", "--reference=alone")
         return said
@@ -80,7 +84,7 @@ class Alone(InTown):
         self.town.keeper("resume-exports", *EXPORTS)
         self.take_image()
         self.close_the_mint()
-        self.town.keeper("go-alone")
+        self.town.keeper("go-alone", "--single-copy")
         self.town.keeper("resume-exports", *EXPORTS)
         (self.folder / "monday.xml").write_text(self.town.keeper("export", "monday"))
         self.go_back_after_it_is_mirrored()
@@ -96,7 +100,7 @@ class Alone(InTown):
     def test_an_image_does_not_erase_a_credit_that_was_made_alone(self) -> None:
         self.take_image()
         self.close_the_mint()
-        self.assertIn("no spare log", self.credit_alone())
+        self.assertIn("no spare log", self.credit_alone("--single-copy"))
         self.go_back_after_it_is_mirrored()
         self.assertIsNone(self.town.ada("account")["amount"], "the image has shown a balance")
         self.mint.kill("reserve")
@@ -110,7 +114,7 @@ class Alone(InTown):
         self.until_mirrored()
         self.mint.kill(*(f"guardian-{number}" for number in GUARDIANS))
         self.mint.start_guardian(0)
-        self.credit_alone()
+        self.credit_alone("--single-copy")
         self.until_mirrored()
 
     def test_what_is_entered_with_no_guardian_up_outlasts_an_image_and_the_disk(self) -> None:
@@ -146,8 +150,69 @@ class Alone(InTown):
 
     def test_an_image_from_before_the_first_backup_finds_the_spare_log(self) -> None:
         self.go_back_before_the_first_backup()
+        with self.assertRaisesRegex(AssertionError, "Make a backup"):
+            self.town.keeper("go-alone")
+        self.open_the_mint(GUARDIANS)
+        self.mint.run("reserve", "backup", "papers/tuesday.backup", "--data=data/reserve")
+        self.until_outdated()
+
+    def test_an_image_of_a_reserve_that_had_never_had_a_backup_does_not_go_alone(self) -> None:
+        (self.folder / "data/reserve/last-backup").unlink()
+        self.go_back_before_the_first_backup()
         with fails(1041, "not raised", self.id()), self.assertRaises(AssertionError):
             self.town.keeper("go-alone")
+
+    def test_nothing_is_told_alone_once_the_spare_log_cannot_be_written(self) -> None:
+        self.mint.run("reserve", "backup", "papers/monday.backup", "--data=data/reserve")
+        self.close_the_mint()
+        self.credit_alone()
+        (spare,) = self.folder.glob("papers/*.spare-log")
+        spare.unlink()
+        credit = ["credit", self.town.ada("account")["address"], "1.00", "--reference=later"]
+        with self.assertRaisesRegex(AssertionError, "Hand nothing out"):
+            self.town.keeper(*credit)
+        with self.assertRaisesRegex(AssertionError, "--single-copy"):
+            self.town.keeper("go-alone")
+        self.assertIn("no spare log", self.town.keeper("go-alone", "--single-copy"))
+        self.town.keeper(*credit)
+        self.assertEqual(self.town.ada("account")["amount"], 6100)
+
+    def test_a_restore_finds_the_spare_log_or_says_that_it_is_missing(self) -> None:
+        self.mint.run("reserve", "backup", "papers/monday.backup", "--data=data/reserve")
+        shutil.copy(self.folder / "papers/monday.backup", self.folder / "copied.backup")
+        self.mint.kill(*(f"guardian-{number}" for number in GUARDIANS))
+        self.credit_alone()
+        self.mint.kill("reserve")
+        self.open_the_mint(GUARDIANS)
+        restore = partial(self.mint.run, "reserve", "restore")
+        whole = restore("copied.backup", "--data=first")
+        (spare,) = self.folder.glob("papers/*.spare-log")
+        spare.unlink()
+        # With both disks lost, nothing is left that shows the entry.
+        short = restore("papers/monday.backup", "--data=second")
+        self.assertEqual([f"{spare.name} is missing" in it for it in (whole, short)], [False, True])
+        lengths = [int(re.findall(r"movement (\d+)", it)[0]) for it in (whole, short)]
+        self.assertGreater(*lengths)
+
+    def test_the_backup_of_an_image_whose_log_has_forked_restores_from_a_pruned_mirror(
+        self,
+    ) -> None:
+        address, own = self.town.ada("account")["address"], self.folder / "data/reserve"
+        self.town.keeper("credit", address, "1.00", "--reference=first")
+        self.take_image()
+        self.town.keeper("credit", address, "2.00", "--reference=second")
+        self.mint.amend(range(5), f"--add-gateway=http://{self.mint.address(3)}")
+        before = newest_record(self.folder / "image/reserve.sqlite")
+        self.start_image()
+        self.until_outdated()
+        until("it has the amendment", lambda: newest_record(own / "reserve.sqlite") != before)
+        self.mint.run("reserve", "backup", "papers/late.backup", "--data=data/reserve")
+        # As beyond 1 GiB.
+        for copy in self.folder.glob("data/guardian-*/mirror/log.sqlite"):
+            with closing(sqlite3.connect(copy)) as log, log:
+                log.execute("DELETE FROM mirror WHERE number <= 3")
+        self.restore("late")
+        self.assertEqual(self.town.ada("account")["amount"], 1300)
 
     def test_a_refused_credit_adds_nothing_to_the_log_of_an_outdated_folder(self) -> None:
         address = self.town.ada("account")["address"]
