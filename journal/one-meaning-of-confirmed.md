@@ -55,7 +55,6 @@ The import was slower in each pair. [Bug 1460](bugs/bug-1460-import-builds-tempo
 
 ## What stays
 
-- An image from 0.5 can lack changes that 0.5 confirmed without a line. It is noticed only if the journal has grown since.
+- An image from 0.5 can lack changes that 0.5 confirmed without a line. Guardians of a later release [now show that](bugs/bug-1329-what-the-mirror-can-miss.md).
 - Suppose that the ledger has ordered a pin which fewer than f+1 guardians have applied, and that they stay so while an image starts and makes an entry. The image then replaces those lines in the mirror. Nobody has been told of them, but the mint pauses until the newest folder is back or operators adopt the journal. The model leaves this out.
-- A guardian is ready before it has refilled its mirror from its peers. With a large mirror, wait until its log no longer says that it is filling.
 - What is entered alone has no pin, and is kept by other means ([1041](bugs/bug-1041-entries-made-alone.md)).

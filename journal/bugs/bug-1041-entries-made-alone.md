@@ -26,18 +26,22 @@ The spare log is a new file, and `spare-log-path` another. A whole backup for ea
 
 A separate test of this fix had such an image write over the spare log, after a new backup. The reserve now compares a spare log with its folder before it first writes there: `test_an_image_does_not_write_over_the_spare_log`.
 
-**What it costs.** While alone, each commit syncs a second file, and a backup disk that hangs holds the book up. A guardian makes one more call when it reconnects, which a reserve of 0.5 refuses. A cheat that keeps an abandoned record stops the reserve once, until `reserve confirm`.
+**What it costs.** While alone, each commit syncs a second file, and a backup disk that hangs holds the book up. A guardian makes one more call when it reconnects, which a reserve of 0.5 refuses. A cheat that keeps an abandoned record stops the reserve once, until `reserve confirm --accept-loss`.
+
+[A second review](../review-of-the-door-and-six-limits.md) found two more cases that could be mended.
+
+- **The spare log could not be written, and the reserve answered all the same.** A reserve that has had a backup now tries the file before it takes the keeper's word. If a later write fails, the word lapses before any answer of that commit leaves. `go-alone --single-copy` is the way for a mint that has closed for good and has no second disk. No existing option could say that.
+- **A spare log that was lost looked like one that had never been made.** Each backup now makes the file, and records where. A restore reads it there and beside the backup, and says so if it is missing. It does not refuse, since a backup that was copied to another machine is the usual case, and nothing could be won back.
+
+A running reserve also compares itself with the spare log after each backup, and a restored folder keeps the spare log of its backup.
+
+**What that costs.** One `stat` for each commit. A reserve whose last backup was made by release 0.5, or lies where it cannot write, needs a new backup or `--single-copy` before it goes alone.
 
 **What is left.**
 
-- With no guardian up, an entry is lost unnoticed if the spare log is lost too, or was never written: the reserve has had no backup, or cannot write beside it. `go-alone` says so. No other disk then has the entry.
-- If only guardians have the entries, and the image has others confirmed before it hears of them, the loss is noticed, and they must be entered again.
-- An image from before the first backup into the spare log's folder does not know where that is. With no guardian up, it erases those entries unnoticed, unless it goes alone or restarts after a backup into that folder. `test_an_image_from_before_the_first_backup_finds_the_spare_log` is expected to fail.
-- Guardians of 0.5 show no record.
+- A reserve that has never had a backup still goes alone with no spare log, and says so. Release 0.5 documents that use, and the loss of its disk is the loss of its key, which nobody can miss. But with no guardian up, an image erases its entries unnoticed. `test_an_image_of_a_reserve_that_had_never_had_a_backup_does_not_go_alone` is expected to fail. To refuse there too is one condition in `prepare_spare`.
+- An image from before the first backup into the spare log's folder does not know where that is. If no guardian has stored the entries, guardians confirm it, and the loss is noticed only at its next backup there. Until then the image and the guardians hold the same bits as if the reserve had been off. The entries must be entered again.
+- The same holds, with nothing to notice it by, if no guardian has stored an entry and both disks are lost. The review let that stand as a limit. `test_a_restore_finds_the_spare_log_or_says_that_it_is_missing` asserts the default.
+- With a single copy, guardians of 0.5 show no record, and an image may have other entries confirmed before it hears of the lost ones.
 
-[A second review](../review-of-the-door-and-six-limits.md) found the first of these a limit only if every disk that had the entry is lost: no guardian stored it, the reserve's disk and the spare log's are both gone, and no member shows a signed verdict. No test asserts that default yet. The other points are no such limit, and neither are these:
-
-- The reserve knows before it answers that the spare log was never written, or cannot be written any more. It could refuse, unless the keeper has asked for a single copy.
-- If the backup survives and the spare log beside it does not, a restore notices nothing. It would if each backup made the file, and recorded that it had.
-
-**The tests.** `lab/blackbox/test_alone.py`: `test_an_image_does_not_erase_a_credit_that_was_made_alone`, `test_a_guardian_that_waits_for_the_mint_stores_what_is_entered_alone` and `test_what_is_entered_with_no_guardian_up_outlasts_an_image_and_the_disk`. The model `mirror` does not have spells.
+**The tests.** `lab/blackbox/test_alone.py`: `test_an_image_does_not_erase_a_credit_that_was_made_alone`, `test_a_guardian_that_waits_for_the_mint_stores_what_is_entered_alone` and `test_what_is_entered_with_no_guardian_up_outlasts_an_image_and_the_disk`. For the later fixes, `test_nothing_is_told_alone_once_the_spare_log_cannot_be_written` and `test_an_image_from_before_the_first_backup_finds_the_spare_log`. The model `mirror` does not have spells.

@@ -10,8 +10,18 @@ We chose that over a checksum in each row, which would have changed every table 
 
 **Cost.** One more table, which is not mirrored. Each changed row of those tables costs a hash and an update, and a start reads them once. The mirror's record of a `REPLACE` now has the deletion too.
 
-**What it does not cover.** Damage that a running reserve reads from its disk is noticed at its next start or backup, and not at that read. A backup that 0.5 wrote has no checksums.
+A backup that 0.5 wrote has no checksums.
 
 **Test.** `test_damage_in_any_table_stops_a_restore_and_a_start` in `lab/blackbox/test_backups.py` flips a bit in each table that has rows.
 
-**Open** for a running reserve: `test_a_running_reserve_does_not_answer_from_a_damaged_row` in `lab/blackbox/test_open_bugs.py` is expected to fail.
+## While the reserve runs
+
+Damage that a running reserve read from its disk was noticed only at its next start or backup.
+
+**Fix.** It keeps each row's hash in memory. The same triggers stop it before it commits a change to a row that it has not written, such as the `cancel` of a damaged payout. Each table of up to 256 rows is also checked whole before each of the keeper's calls, and the tellers' tables before each of theirs.
+
+**Cost.** About 25 bytes of memory for each such row, and one more reading of those tables at a start.
+
+**Tests.** `test_a_running_reserve_does_not_answer_from_a_damaged_row` in `lab/blackbox/test_reserve.py`, and reserve-server: `a_rotten_row_of_a_table_of_any_size_is_neither_changed_nor_replaced_nor_deleted`.
+
+**Still open:** a row of a larger table that is only read, and damage to an index, are noticed at the next start or backup. So `unmatched` can list a wrong amount, and an import can decide by a damaged earlier entry. To check such a table at each call would hold up the guardians' rows. This has no test of its own.
