@@ -28,6 +28,7 @@ use crate::{
         replay::{self, Heard},
         spare::SpareLog,
     },
+    tables::checksum,
 };
 
 /// A file in the folder, which each backup writes anew with [`last_record`].
@@ -48,10 +49,13 @@ pub fn back_up(folder: &Path, file: &Path) -> io::Result<u64> {
         if fs::exists(&database)? { read_only(&database) } else { Connection::open_in_memory() };
     let copy = snapshot(&source.map_err(io::Error::other)?, draft.path())?;
     let spare = SpareLog::beside(draft.path(), &key.public())?;
-    let row = (key.seed(), spare.0.as_os_str().as_bytes());
-    copy.execute_batch("CREATE TABLE backup_key (seed BLOB NOT NULL, spare_log BLOB) STRICT")
-        .and_then(|()| copy.execute("INSERT INTO backup_key VALUES (?, ?)", row))
-        .map_err(io::Error::other)?;
+    let path = spare.0.as_os_str().as_bytes();
+    let row = (key.seed(), path, checksum([0; 32], &path));
+    copy.execute_batch(
+        "CREATE TABLE backup_key (seed BLOB NOT NULL, spare_log BLOB, checksum INTEGER) STRICT",
+    )
+    .and_then(|()| copy.execute("INSERT INTO backup_key VALUES (?, ?, ?)", row))
+    .map_err(io::Error::other)?;
     // It gets the checks of a restore, or a damaged one could replace the last that is sound.
     key_in(draft.path())?;
     if commits_in(draft.path())? < answered {
@@ -99,7 +103,7 @@ pub struct Restoration {
 impl Restoration {
     /// Checks and copies the backup, with what its spare log adds. It replaces no database.
     pub fn begin(file: &Path, folder: &Path) -> io::Result<Self> {
-        let (key, commits) = (key_in(file)?, commits_in(file)?);
+        let (key, commits, first_spare) = (key_in(file)?, commits_in(file)?, spare_log_in(file)?);
         let wal = folder.join(format!("{DATABASE}-wal"));
         if fs::exists(folder.join(DATABASE))? || fs::exists(wal)? {
             return Err(io::Error::other(
@@ -120,8 +124,6 @@ impl Restoration {
         }
         let draft = NamedTempFile::with_prefix_in(DRAFT_PREFIX, folder)?.into_temp_path();
         let copy = snapshot(&read_only(file).map_err(io::Error::other)?, &draft)?;
-        let first_spare = copy.query_row("SELECT spare_log FROM backup_key", (), |row| row.get(0));
-        let first_spare = first_spare.ok().map(|it| SpareLog(OsString::from_vec(it).into()));
         copy.execute_batch("PRAGMA secure_delete = ON; DROP TABLE backup_key")
             .map_err(io::Error::other)?;
         let book = Book::open(copy, key, Terms::default(), 0)?;
@@ -271,6 +273,22 @@ fn key_in(file: &Path) -> io::Result<SigningKey> {
         ));
     }
     Ok(key)
+}
+
+fn spare_log_in(file: &Path) -> io::Result<Option<SpareLog>> {
+    let read = |backup: Connection| -> rusqlite::Result<Option<(Vec<u8>, u32)>> {
+        let query = || {
+            backup.query_row("SELECT spare_log, checksum FROM backup_key", (), |row| row.try_into())
+        };
+        backup.column_exists(None, "backup_key", "spare_log")?.then(query).transpose()
+    };
+    match read_only(file).and_then(read) {
+        Ok(None) => Ok(None),
+        Ok(Some((path, written))) if checksum([0; 32], &path) == written => {
+            Ok(Some(SpareLog(OsString::from_vec(path).into())))
+        }
+        _ => Err(io::Error::other("the backup's path to its spare log is damaged")),
+    }
 }
 
 fn journal_length(connection: &Connection) -> io::Result<u64> {

@@ -2,7 +2,7 @@
 
 use harbormint_reserve::Standing;
 use harbormint_seeds as seeds;
-use harbormint_testkit::local::{Local, Node};
+use harbormint_testkit::local::Local;
 use rand::{RngExt, seq::SliceRandom};
 
 use crate::{
@@ -150,15 +150,15 @@ fn nothing_told_is_lost_or_paid_twice_through_drawn_backups_images_lost_disks_an
                 }
             }
             let before = books(&office, &told);
-            local.kill(Node::Reserve).unwrap();
             if is_image {
                 assert_eq!(start_image(local, &member).await, Standing::Outdated);
+                lose_the_disk(local);
             } else {
+                lose_the_disk(local);
                 std::fs::remove_dir_all(local.layout().root().join("old")).unwrap();
                 start(local, 0..away);
             }
             until_open(local);
-            lose_the_disk(local);
             // What was entered alone before a backup may be only in that.
             let backup = rng.random_range(if away > 0 { backups - 1 } else { 0 }..backups);
             let off = rng.random_range(0..4);
