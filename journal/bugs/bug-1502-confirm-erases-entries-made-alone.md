@@ -10,4 +10,6 @@
 
 **What it costs.** One option, with the name that `restore` has for the same thing. The audit still says only that the reserve runs from a copy.
 
+**What is left.** The operators' adoption of a journal stands for `confirm`, and still gives such entries up without naming them. This was found by reading, and has no test.
+
 **The test.** `test_an_image_does_not_export_again_what_was_exported_alone` in `lab/blackbox/test_alone.py` first has the plain command refused.

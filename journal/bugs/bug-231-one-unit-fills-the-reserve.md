@@ -29,3 +29,4 @@ A reserve with no fee whose members honestly make more than that must charge one
 **What it does not cover.** A mint with `--note-fee 0` lets a member redeem without end, and the reserve must pay. That is [bug 120](bug-120-full-disks.md), and the fee has no default.
 
 **The tests.** reserve-server: `one_member_does_not_grow_the_journal_without_end`, which tries six ways, and `other_members_pay_on_once_one_has_used_up_what_all_share`. They run with 40 shared lines.
+On real processes, a holder of 0.01 made 262,175 transfers in 151 s and was then told `busy`. Another member deposited afterwards.
