@@ -276,7 +276,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [472](bug-472-web-sends-use-up-the-change.md): at a mint with a fee, the web wallet's sends used up its change.
 - [475](bug-475-backup-that-lacks-only-rows.md): the reserve missed a backup that lacked only rows.
 - [476](bug-476-moved-reserve-not-backed.md): the audit called a mint "NOT backed" whose reserve was moved whole.
-- [477](bug-477-old-tools-at-upgraded-servers.md): the last release's `recover` and `status` fail without naming the cause. **Partly mended.**
+- [477](bug-477-old-tools-at-upgraded-servers.md): the last release's `recover` and `status` fail without naming the cause.
 - [478](bug-478-status-through-a-tunnel.md): `status` through a tunnel needs a password, and no document said so.
 - [500](bug-500-slow-reserve-never-waited-for.md): a slow reserve was never waited for again.
 - [501](bug-501-move-misses-a-moved-reserve.md): `setup move` could not ask a reserve that had moved.
@@ -584,3 +584,19 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1460](bug-1460-import-builds-temporary-tables.md): an import took three times the CPU of release 0.5. **Partly mended.**
 - [1470](bug-1470-abort-of-an-ended-transaction.md): the web wallet aborted a transaction that the browser had ended.
 - [1480](bug-1480-full-link-collapses-a-gateway.md): a crowd that fills a gateway's link collapses it. **Open.**
+- [1481](bug-1481-slower-tail-with-two-bad.md): with two bad guardians, the slowest requests seemed to take longer than in release 0.5. **Not confirmed.**
+- [1482](bug-1482-thin-links-answer-late.md): a burst on thin links is answered too late. **Open.**
+- [1483](bug-1483-one-address-holds-every-place.md): one address could hold every place at the door.
+- [1484](bug-1484-flood-behind-a-proxy.md): behind a named proxy, one caller had the other members turned away.
+- [1485](bug-1485-slow-line-dials-twice.md): on a slow line without HTTP/2, the wallet took a sound mint for silent.
+- [1486](bug-1486-second-address-is-never-tried.md): a gateway's second address was never tried.
+- [1487](bug-1487-goaway-goes-to-the-guardians.md): an orderly end of an HTTP/2 connection sent a payment to the guardians.
+- [1488](bug-1488-socks-proxy-at-port-80.md): a SOCKS proxy with no port was called at port 80.
+- [1490](bug-1490-cash-at-the-counter-is-forgotten.md): the web wallet called words empty whose cash waited at the counter.
+- [1491](bug-1491-teller-is-asked-about-the-last-member.md): the teller's page asked about an earlier member.
+- [1492](bug-1492-refund-link-opens-nothing.md): a refund's link opened nothing.
+- [1493](bug-1493-old-names-of-time-zones.md): the till had no takings in a time zone with an old name.
+- [1494](bug-1494-formula-after-a-semicolon.md): the web wallet's history file let a formula through after a semicolon.
+- [1495](bug-1495-double-tap-removes-a-request.md): a double tap removed a half-paid sale from the open requests.
+- [1496](bug-1496-damaged-definitions.md): a backup whose tables had damaged definitions passed for sound.
+- [1497](bug-1497-seated-newcomer-does-not-serve.md): `setup join` took its seat and then ended.
