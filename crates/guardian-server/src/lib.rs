@@ -163,6 +163,7 @@ impl Config {
                 settings.version,
                 setup.federation.clone(),
                 setup.controls.monitor().clone(),
+                mirror.clone(),
                 dashboard
                     .merge(staged.clone().page())
                     .merge(mirror.page(setup.federation.clone()))
