@@ -37,6 +37,8 @@ pub struct Journal {
     pub(crate) chain: Chain,
     /// The payouts whose requests the guardians have found.
     pub(crate) traced: BTreeSet<RequestId>,
+    /// Where the receipts of the disowned payouts have put them.
+    pub(crate) disowned: BTreeMap<RequestId, Position>,
 }
 
 impl Journal {
@@ -97,10 +99,19 @@ impl Journal {
         for &(id, position) in found {
             if let Some(position) = position {
                 self.traced.insert(id);
+                self.disowned.remove(&id);
                 self.unordered -= u128::from(self.paid[&id].amount.0);
                 self.payouts.insert((position, id), self.paid[&id]);
             }
         }
+    }
+
+    /// The part of `unordered` that was paid on good receipts, which operators have given up on the way
+    /// to a ledger at `position`. That money is gone, but the books are not false for lacking it.
+    pub fn written_off(&self, position: Position) -> u128 {
+        let lost =
+            self.disowned.iter().filter(|it| it.1.accepted_losses() < position.accepted_losses());
+        lost.map(|(id, _)| u128::from(self.paid[id].amount.0)).sum()
     }
 
     /// The furthest position that has been paid for.
@@ -137,7 +148,10 @@ impl Journal {
 
     fn disown_payouts(&mut self, is_foreign: impl Fn(Position, RequestId) -> bool) {
         let foreign = self.payouts.extract_if(.., |&(position, id), _| is_foreign(position, id));
-        self.unordered += foreign.map(|(_, payout)| u128::from(payout.amount.0)).sum::<u128>();
+        for ((position, id), payout) in foreign {
+            self.unordered += u128::from(payout.amount.0);
+            self.disowned.insert(id, position);
+        }
     }
 
     fn payouts_to(&self, end: Position) -> impl Iterator<Item = Acceptance> {

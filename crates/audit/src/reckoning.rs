@@ -21,14 +21,15 @@ pub struct Reckoning {
     pub paid_since: u128,
     /// What the ledger has credited, and the journal lacks. It should be 0.
     pub never_deposited: u128,
-    /// What the reserve has paid out beyond the ledger's redemptions. It should be 0.
+    /// What the reserve has paid out beyond the ledger's redemptions. It is 0 unless a loss was accepted.
     pub never_redeemed: u128,
     /// What the balance lacks of all that came in and did not go out. It should be 0.
     pub vanished: u128,
     /// The mint's balance at the reserve.
     pub held: u128,
     /// Whether the payouts, as far as the books are settled, are the books' own, one for one, and
-    /// none is known to be for no redemption. If not, the figures above may understate the loss.
+    /// none is known to be for no redemption, unless a signed restart has given that up. If not, the
+    /// figures above may understate the loss.
     pub is_matched: bool,
 }
 
@@ -57,7 +58,8 @@ impl Reckoning {
             never_redeemed: (paid + journal.unordered).saturating_add(unpaid) - totals.redeemed,
             vanished: journal.vanished,
             held: journal.balance(),
-            is_matched: journal.unordered == 0 && journal.chain_to(settled_to) == totals.settled,
+            is_matched: journal.unordered == journal.written_off(totals.position)
+                && journal.chain_to(settled_to) == totals.settled,
         }
     }
 

@@ -92,9 +92,20 @@ fn a_mint_is_backed_after_a_restart_has_lost_only_a_payout_of_fees() {
         });
         local.start_all().unwrap();
 
-        let audit = shell.command(&format!("audit {invite}")).output().unwrap();
-        harbormint_known_bug::fails(1248, "The reserve's payouts are not the ledger's", || {
-            assert!(audit.status.success(), "{}", String::from_utf8_lossy(&audit.stdout));
-        });
+        assert!(shell.succeed(&format!("audit {invite}")).contains("fully backed"));
+
+        wallet("deposit 500");
+        let earned = until_all(local, |it| it.deposited == 8500).fees - fees;
+        let audit = || shell.succeed(&format!("audit --json {invite}")).parse::<Value>().unwrap();
+        let shown = &audit()["current"];
+        assert!(shown["fees"] == earned as u64 && shown["fees_spent"] == fees as u64, "{shown}");
+
+        let keys = local.layout().keys(guardian(0));
+        let pay = |amount| format!("--pay-fees {amount} --to {treasury}");
+        let again = format!("amend --keys {} propose {}", keys.display(), pay(earned + 1));
+        assert!(shell.fail(&again).contains(&format!("at most {earned} ")));
+        carry(local, &pay(earned));
+        until_all(local, |it| it.redeemed == earned && it.unpaid == 0);
+        assert!(audit()["backed"] == true);
     });
 }
