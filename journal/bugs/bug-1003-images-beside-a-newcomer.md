@@ -1,6 +1,6 @@
 # Bug 1003: founders' images opened although an added guardian had later receipts
 
-**Mended, but while no newcomer runs and nobody shows a later receipt.** A separate test of changing a running mint found it on `8c260d9b`.
+**Mended. What is left is a limit of the design: that nobody who knows of the change is heard.** A separate test of changing a running mint found it on `8c260d9b`.
 Four founders and the reserve started from disk images of before a fifth guardian was added. They opened, and a token paid twice. If the fifth was running, that was a race.
 
 ## The cause
@@ -20,6 +20,10 @@ A guardian follows those from a roster that it knows. As for any receipt, more t
 
 The seatings follow a flag in a byte that was 0 or 1. Every stored receipt keeps its bytes.
 
+**A gateway with no such receipt.** Each time that it asks a guardian for amendments, it also reads that guardian's eras. If they are a beginning of its own handovers, and the guardian answers members, it posts the handovers to it.
+The guardian leaves its era, and tells the reserve, as a newcomer would have. So all stop within about 3 s. It costs a mint that has changed its guardians one more call every 2 s for each gateway.
+A receipt that would halt them goes first, and guardians that are closed are left alone, so that operators who restore on purpose can restart them as they are. Otherwise they now [go back to that era](bug-1451-backups-of-an-earlier-era.md).
+
 Until that gateway has dialled the founders, a member who has not heard of the change can be paid with a spent note, if it calls them directly or through another gateway that has not.
 
 ## What cannot be told
@@ -36,12 +40,12 @@ A newcomer whose messages are late by more than any fixed wait is the same case.
 Only giving up the unaided return would close it, or a store outside all five disks that cannot go back. The founders stop as soon as the newcomer or such a gateway is heard.
 
 A separate review showed that this stands only while nobody who knows of the change is heard. Any program that has followed the seating can tell, since the eras show no restart that could have lost it: also a wallet, or a gateway with no later receipt.
-Those now keep their links and [take no answer](bug-1450-answers-of-those-who-stayed.md) from the founders, but do not stop them. Bugs [1012](bug-1012-gateway-drops-needed-links.md), [1013](bug-1013-seating-dropped-without-restart.md), [1015](bug-1015-newcomer-not-heard.md), 1016 and [1017](bug-1017-earlier-restart.md) were all outside the limit.
+Those now keep their links and [take no answer](bug-1450-answers-of-those-who-stayed.md) from the founders. Bugs [1012](bug-1012-gateway-drops-needed-links.md), [1013](bug-1013-seating-dropped-without-restart.md), [1015](bug-1015-newcomer-not-heard.md), 1016 and [1017](bug-1017-earlier-restart.md) were all outside the limit.
 
 So the limit needs a payee that has not heard of the change either. Its files are the same in both histories too, and it must be paid in the first.
 
 [A second review](../review-of-the-door-and-six-limits.md) upheld it for that case. It ends once a gateway that has the seating reaches the founders, with or without a later receipt, since its handover tells the histories apart.
-That such a gateway only refuses them, while others are paid twice, is still a bug. It has no test that is expected to fail.
+Such a gateway now stops them. Images whose operators have signed a seal or a restart of their own are not stopped by it.
 
 Each of these would make the histories differ, or treat the first otherwise:
 
@@ -55,11 +59,12 @@ Each of these would make the histories differ, or treat the first otherwise:
 
 ## What lost
 
-A gateway could carry the eras, and hand them to the guardians as the newcomer does. But operators who restore backups on purpose would be moved to an era of which nobody has the ledger, and no restart may go back behind an era's start. A halt leaves `--accept-loss` open. That was not built.
+The handover could halt the founders, as a receipt does. But a guardian that merely lags would need the roll call that receipts get, and the saved halt, the inventory and the survey all hold a receipt. Posting the eras needs none of that.
 
 ## The tests
 
 - `founders_images_wait_for_a_newcomer_that_runs_and_a_restart_takes_its_ledger`
 - `founders_images_halt_for_a_gateways_receipt_of_a_roster_that_they_have_never_heard_of`
+- `founders_images_stop_for_a_gateway_that_has_the_handover_and_no_later_receipt`
 - `a_members_receipt_with_its_links_halts_founders_images`
 - `founders_images_that_have_opened_stop_once_the_newcomer_starts`, for the case that cannot be told

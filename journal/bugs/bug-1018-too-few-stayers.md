@@ -20,7 +20,7 @@ The old rule stays for a restart with a new reserve, which is [a limit](bug-1002
 
 ## What is left
 
-The old rule also stays for a client that lacks a handover: one that has its links from a mint update or from release 0.5, or whose gateway runs 0.5. It still needs every guardian who stayed.
+The old rule also stays for a client that lacks a handover: one that has its links from release 0.5, or whose gateway runs 0.5. A mint update [carries the handovers](bug-1017-earlier-restart.md) now. It still needs every guardian who stayed.
 [A separate review](../review-of-the-door-and-six-limits.md) saw that the expected failure for this case had been deleted, though it would still fail. It is back.
 
 ## What it costs

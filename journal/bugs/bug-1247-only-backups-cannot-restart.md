@@ -1,6 +1,6 @@
 # Bug 1247: if only backups of the guardians were left, the guide's restart could not begin
 
-**Mended, but for [bug 1451](bug-1451-backups-of-an-earlier-era.md).** A separate test of the operator's tools found it. All money stayed locked in, and no answer was wrong.
+**Mended,** as is [bug 1451](bug-1451-backups-of-an-earlier-era.md), its rest. A separate test of the operator's tools found it. All money stayed locked in, and no answer was wrong.
 
 **How it showed.** All guardians went back to backups, and the reserve was sound. `recover seal` failed with "no ledger reaches the reserve's rows", although the guide prescribes a restart with `--accept-loss`.
 

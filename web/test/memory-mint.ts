@@ -181,6 +181,15 @@ export class MemoryMint {
     this.restart(kind);
   }
 
+  /** Today's operators go back to the first era, whose operators then restart it. */
+  revert(): void {
+    const value = { ended: this.#end("neither").previous, resumed: 0 };
+    this.startImages([...this.eras, this.#resolve({ kind: "revert", value })]);
+    const previous = hash("reversion", bytes32.write(value.ended), u32.write(value.resumed));
+    const end = { ...this.#end("writesOff"), previous };
+    this.eras = [...this.eras, this.#resolve({ kind: "restart", value: end })];
+  }
+
   /** As disk images do that are from before the first amendment, and have these eras. */
   startImages(eras: Eras): void {
     this.eras = eras;

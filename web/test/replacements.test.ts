@@ -196,6 +196,46 @@ test("a wallet takes no restart from before a seating for its loss, even after i
   assert.equal(phone.wallet.mint.n, 4);
 });
 
+test("a wallet drops seatings that operators have gone back behind, and follows the next", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(500n);
+  world.mint.add();
+  world.mint.replace(0);
+  await world.run(phone.wallet.checkOvertaken());
+  world.mint.revert();
+  const restarted = world.mint.eras;
+  world.mint.eras = restarted.slice(0, -1);
+  await world.run(phone.wallet.checkOvertaken());
+  assert.equal(phone.wallet.mint.n, 5);
+  world.mint.eras = restarted;
+  await world.run(phone.wallet.checkOvertaken());
+  assert.equal(phone.wallet.mint.n, 4);
+  assert.equal((await world.run(phone.wallet.redeem(70n))).status, "done");
+
+  world.mint.replace(1);
+  await world.run(phone.wallet.checkOvertaken());
+  assert.equal(phone.wallet.mint.handover?.roster, 1);
+});
+
+test("a mint update carries the handover, so that its reader keeps the seating", async (t) => {
+  const world = new Simulation(t);
+  const [payer, payee] = [await world.member(), await world.member()];
+  world.mint.restart("writesOff");
+  const images = world.mint.eras;
+  payee.network = without(/./);
+  world.mint.rotate();
+  world.mint.replace(3);
+  await world.run(payer.wallet.checkOvertaken());
+  await payer.start();
+  await payee.wallet.takeUpdate(payer.wallet.mintUpdate()!);
+
+  world.mint.startImages(images);
+  payee.network = SOUND;
+  await payee.start();
+  await world.run(payee.wallet.checkOvertaken());
+  assert.equal(payee.wallet.mint.rosters().length, 2);
+});
+
 for (const knows of ["its handover", "a later link"]) {
   test(`a wallet takes no receipt from the images of those who stayed in a replacement, if it knows ${knows}`, async (t) => {
     const world = new Simulation(t);

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use harbormint_protocol::{
-    Chain, Eras, Federation, Guardian, HeadReport, Invite, Link, Nonce, SeatingLoss,
+    Chain, Eras, Federation, Guardian, HeadReport, Invite, Link, Nonce, SeatingLoss, encode,
 };
 use harbormint_transport::http::proxy::Proxy;
 use reqwest::StatusCode;
@@ -62,6 +62,30 @@ pub async fn follow_guardian(
     let reports =
         |theirs, nonce, over| async move { Some(head_reports(&theirs, nonce, over, proxy).await) };
     follow_and_drop(&Server(proxy.client_for(url).build()?, url), federation, reports).await
+}
+
+/// Shows the guardian at `url` our handovers, if it answers members in an era that one of them has ended.
+///
+/// It then runs from a disk image, and leaves that era. So do its peers and the reserve, whom it tells.
+/// A later receipt is left to halt it instead, since operators can then restart the images as they are.
+pub async fn remind_guardian(federation: &Federation, url: &str, proxy: &Proxy) -> Option<()> {
+    let handovers = federation.handovers();
+    let (ours, last) = (handovers.eras(), handovers.eras().beginning()?);
+    let server = Server(proxy.client_for(url).build().ok()?, url);
+    let theirs = get::<Eras>(&server, "eras".into()).await.ok()??;
+    ours.extends(&theirs, federation).then_some(())?;
+    get::<HeadReport>(&server, format!("head/{}", Nonce(rand::random()))).await.ok()??;
+
+    let roster = federation.under_roster(theirs.roster_number_at(u64::MAX))?;
+    let later = federation.held_receipt().filter(|it| it.position() > last.ledger.position);
+    let shown = later.and_then(|it| it.with_seatings(federation.amendments().0.iter()));
+    shown.is_none_or(|it| !it.verify(&roster)).then_some(())?;
+    tracing::warn!(url, "a guardian has lost a change of its roster: showing it the handover");
+    for part in ours.parts() {
+        let page = format!("{}/eras", url.trim_end_matches('/'));
+        server.0.post(page).body(encode(&part)).send().await.ok()?;
+    }
+    Some(())
 }
 
 /// What the guardians say of their last amendment.

@@ -188,7 +188,7 @@ pub async fn run_on<E: Runtime>(
     let newest = kept.back().map(|newest| newest.checkpoint.frontier.clone());
     let config = ordering::Config {
         namespace: federation.id().0,
-        restart: eras.restarts().last().copied(),
+        restart: eras.beginning().copied(),
         signer: keys::signer(&keys.identity),
         roster: roster.clone(),
         former_rosters: Result::from_iter(

@@ -1,5 +1,7 @@
 //! Eras: the runs of the consensus engine between signed restarts and changes of roster.
 
+mod reversion;
+
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,6 +14,8 @@ use crate::{
     Carried, Digest, Federation, FederationId, LedgerHead, Line, Motion, Position, ReserveInfo,
     Seating, hash,
 };
+pub use reversion::Reversion;
+use reversion::standing;
 
 /// How many positions a restart leaves out if it writes off lost receipts. No loss is that long.
 const WRITTEN_OFF_POSITIONS: u64 = 1_000_000_000_000;
@@ -76,7 +80,7 @@ pub struct Resolution {
     countersignature: Signature,
 }
 
-/// Every seal, restart and handover of a mint, in their order. With the federation file, it proves the era.
+/// Every seal, restart, handover and reversion of a mint, in their order. With the federation file, it proves the era.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Eras(pub(crate) Vec<Resolution>);
 
@@ -174,8 +178,14 @@ impl Motion {
     fn sealed_era(&self) -> Option<Era> {
         match self {
             Self::Seal(era) | Self::ReplaceReserve(Succession { era, .. }) => Some(*era),
+            Self::Revert(reversion) => Some(reversion.era()),
             Self::Restart(_) | Self::Handover(..) | Self::Adopt(_) => None,
         }
+    }
+
+    /// The era that the mint is in after it, if that is another.
+    fn next_era(&self) -> Option<Era> {
+        if let Self::Revert(it) = self { Some(it.era()) } else { self.restart().map(Restart::era) }
     }
 
     /// Where the next era takes over, if it begins one.
@@ -192,7 +202,7 @@ impl Motion {
 impl Eras {
     /// The newest era.
     pub fn current(&self) -> Era {
-        self.restarts().last().map_or(Era::FIRST, Restart::era)
+        self.0.iter().rev().find_map(|it| it.carried.motion.next_era()).unwrap_or(Era::FIRST)
     }
 
     /// Whether the newest era has ended.
@@ -205,9 +215,11 @@ impl Eras {
         self.0.last()?.carried.approvals.first().map(|(_, number, _)| *number)
     }
 
-    /// Whether `era` has been sealed, or handed over.
+    /// Whether `era` has been sealed, handed over or given up.
     pub fn has_ended(&self, era: Era) -> bool {
-        self.motions().any(|motion| motion.sealed_era() == Some(era)) || self.is_handed_over(era)
+        let gives_up = |it: &Motion| matches!(it, Motion::Revert(it) if it.ended == era);
+        self.motions().any(|it| it.sealed_era() == Some(era) || gives_up(it))
+            || self.is_handed_over(era)
     }
 
     /// Whether `era` has ended because its ledger seated a newcomer. No applied block is then void.
@@ -215,29 +227,28 @@ impl Eras {
         self.motions().any(|it| matches!(it, Motion::Handover(end, _) if end.previous == era))
     }
 
-    /// The restart that began each era but the first, oldest first.
+    /// The restart that began each era but the first, oldest first. A [`Reversion`] may have given some up.
     pub fn restarts(&self) -> impl Iterator<Item = &Restart> {
         self.motions().filter_map(Motion::restart)
     }
 
     /// The number of the roster that orders the block at `height`.
     pub fn roster_number_at(&self, height: u64) -> u32 {
-        let is_earlier =
-            |it: &&Motion| matches!(it, Motion::Handover(end, _) if end.height < height);
-        self.motions().filter(is_earlier).count() as u32
+        let standing = self.standing().into_iter();
+        standing.filter(|it| it.seating.is_some() && it.restart.height < height).count() as u32
     }
 
     /// The number of the roster that signed the last restart which was no handover.
     pub(crate) fn last_restarted_roster(&self) -> Option<u32> {
-        let last = self.0.iter().rposition(|it| matches!(it.carried.motion, Motion::Restart(_)))?;
-        Some(self.motions().take(last).filter_map(Motion::seating).count() as u32)
+        let standing = self.standing();
+        let last = standing.iter().rposition(|it| it.seating.is_none())?;
+        Some(standing[..last].iter().filter_map(|it| it.seating).count() as u32)
     }
 
     /// Whether a guardian has been added or removed at the block at `height`, or later.
     pub fn has_resized_since(&self, height: u64) -> bool {
-        self.motions().any(
-            |it| matches!(it, Motion::Handover(end, seating) if end.height >= height && seating.resizes()),
-        )
+        let mut standing = self.standing().into_iter();
+        standing.any(|it| it.restart.height >= height && it.seating.is_some_and(Seating::resizes))
     }
 
     /// The steps that have replaced the reserve, oldest first.
@@ -256,15 +267,20 @@ impl Eras {
         reserve_after(&self.0, federation)
     }
 
-    /// How many restarts come before the block at `height`.
+    /// The number of the era that orders the block at `height`.
     pub fn number_at(&self, height: u64) -> u64 {
-        self.restarts().filter(|restart| restart.height < height).count() as u64
+        let last = self.standing().into_iter().rfind(|it| it.restart.height < height);
+        last.map_or(0, |it| it.number.into())
     }
 
     /// The position after which the era of the block at `height` begins.
     pub fn start_at(&self, height: u64) -> Position {
-        let earlier = self.restarts().filter(|restart| restart.height < height);
-        earlier.fold(Position(0), |start, restart| {
+        self.start_of(self.number_at(height) as usize)
+    }
+
+    /// The same for the era with this number. It is past those that were given up, too.
+    fn start_of(&self, number: usize) -> Position {
+        self.restarts().take(number).fold(Position(0), |start, restart| {
             let gap = if restart.writes_off { WRITTEN_OFF_POSITIONS } else { 0 };
             Position(start.max(restart.ledger.position).0.saturating_add(gap))
         })
@@ -277,17 +293,21 @@ impl Eras {
 
     /// The position up to which the operators have accepted that receipts may be lost.
     pub fn written_off(&self) -> Position {
-        let last = self.restarts().filter(|restart| restart.writes_off).last();
-        last.map_or(Position(0), |restart| self.start_at(restart.height.saturating_add(1)))
+        let last = self.restarts().enumerate().filter(|(_, it)| it.writes_off).last();
+        last.map_or(Position(0), |(ended, _)| self.start_of(ended + 1))
     }
 
-    /// Whether `motion` can be the next step. No restart goes back behind an earlier one.
+    /// Whether `motion` can be the next step. No restart goes back behind one that stands.
     pub fn allows(&self, motion: &Motion) -> bool {
         match motion {
             Motion::Restart(restart) | Motion::Handover(restart, _) => {
                 (self.is_sealed() || motion.seating().is_some())
                     && restart.previous == self.current()
-                    && self.restarts().all(|earlier| earlier.height <= restart.height)
+                    && self.beginning().is_none_or(|earlier| earlier.height <= restart.height)
+                    && (!self.is_reverted() || restart.writes_off && motion.seating().is_none())
+            }
+            Motion::Revert(Reversion { ended, resumed }) => {
+                *ended == self.current() && self.end_of(*resumed).is_some()
             }
             // No key comes back, so a key names its succession.
             Motion::ReplaceReserve(Succession { era, previous, identity, .. }) => {
@@ -368,7 +388,7 @@ impl Eras {
 }
 
 fn signers_after(steps: &[Resolution], federation: &Federation) -> Federation {
-    federation.after_seatings(steps.iter().filter_map(|it| it.carried.motion.seating()))
+    federation.after_seatings(standing(steps).into_iter().filter_map(|it| it.seating))
 }
 
 pub(crate) fn reserve_after(steps: &[Resolution], federation: &Federation) -> PublicKey {

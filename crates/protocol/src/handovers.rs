@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Chain, Eras, Federation, LedgerHead, Motion, era::reserve_after, trailing};
+use crate::{Chain, Eras, Federation, LedgerHead, Motion, Seating, era::reserve_after, trailing};
 
 /// A mint's eras up to a handover, or none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,13 +37,15 @@ impl Handovers {
     ///
     /// Former guardians can make up steps with a reserve of their own, so `chain` must know each reserve.
     pub(crate) fn of(eras: &Eras, chain: &Chain, federation: &Federation) -> Option<Self> {
-        let mut seatings = chain.seatings();
-        let fits = |motion: &&Motion| match motion {
-            Motion::Handover(_, seating) => seatings.next() == Some(seating),
+        let is_known = |motion: &&Motion| match motion {
             Motion::ReplaceReserve(new) => chain.reserve_identities().any(|it| it == new.identity),
             _ => true,
         };
-        let (last, _) = handovers(eras.motions().take_while(fits)).last()?;
+        let known = eras.motions().take_while(is_known).count();
+        let fitting = handovers(eras).zip(chain.seatings());
+        let fitting =
+            fitting.take_while(|((place, theirs), ours)| *place < known && theirs == ours);
+        let ((last, _), _) = fitting.last()?;
         Some(Self(Eras(eras.0[..=last].to_vec()))).filter(|it| it.0.verify(federation))
     }
 
@@ -54,7 +56,7 @@ impl Handovers {
 
     /// The number of the roster that the last one has seated.
     pub fn roster_number(&self) -> u32 {
-        handovers(self.0.motions()).count() as u32
+        handovers(&self.0).count() as u32
     }
 
     /// Whether a ledger at `mark` has come to the last handover.
@@ -71,27 +73,27 @@ impl Handovers {
 
     /// What the verified eras `theirs` say of the seating that ends the roster with the number `kept`.
     pub(crate) fn loss(&self, kept: u32, theirs: &Eras, ours: &Federation) -> SeatingLoss {
-        let Some((lost, _)) = handovers(self.0.motions()).nth(kept as usize) else {
+        let Some((lost, _)) = handovers(&self.0).nth(kept as usize) else {
             let may_be_later = theirs.last_restarted_roster() >= Some(kept);
             return if may_be_later { SeatingLoss::Signed } else { SeatingLoss::Unsigned };
         };
         let shared = self.0.motions().zip(theirs.motions()).take_while(|(a, b)| a == b).count();
         let is_current = self.roster_number() == ours.roster_number();
-        let judge = |(place, motion)| match motion {
-            &Motion::Restart(_) if shared <= lost => {
-                let reserve = reserve_after(&theirs.0[..place], ours);
-                let is_ours = is_current && reserve == ours.amendments().reserve_identity(ours);
-                if is_ours { SeatingLoss::Countersigned } else { SeatingLoss::Signed }
-            }
-            _ => SeatingLoss::Unsigned,
+        if lost < shared && handovers(theirs).any(|(place, _)| place == lost) {
+            return SeatingLoss::Unsigned;
+        }
+        let judge = |place| {
+            let reserve = reserve_after(&theirs.0[..place], ours);
+            let is_ours = is_current && reserve == ours.amendments().reserve_identity(ours);
+            if is_ours { SeatingLoss::Countersigned } else { SeatingLoss::Signed }
         };
-        theirs.motions().enumerate().skip(shared).map(judge).max().unwrap_or(SeatingLoss::Unsigned)
+        let later = theirs.standing().into_iter().filter(|it| it.place >= shared);
+        let restarts = later.filter(|it| it.seating.is_none());
+        restarts.map(|it| judge(it.place)).max().unwrap_or(SeatingLoss::Unsigned)
     }
 }
 
-/// Each with its place among the steps.
-fn handovers<'a>(
-    motions: impl Iterator<Item = &'a Motion>,
-) -> impl Iterator<Item = (usize, &'a Motion)> {
-    motions.enumerate().filter(|(_, it)| matches!(it, Motion::Handover(..)))
+/// The seating of each that stands, with its place among the steps.
+fn handovers(eras: &Eras) -> impl Iterator<Item = (usize, &Seating)> {
+    eras.standing().into_iter().filter_map(|it| Some((it.place, it.seating?)))
 }

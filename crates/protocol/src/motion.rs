@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
 
 use crate::{
-    Adoption, Era, Federation, FederationId, GuardianId, Restart, Seating, Succession, hash,
+    Adoption, Era, Federation, FederationId, GuardianId, Restart, Reversion, Seating, Succession,
+    hash,
 };
 
 /// Something that operators can decide.
@@ -24,6 +25,8 @@ pub enum Motion {
     /// The era is to end at the block in which its ledger has seated a newcomer. No guardian applies
     /// a later one, so it needs no seal. Guardians approve it by themselves, once they have stopped answering.
     Handover(Restart, Box<Seating>),
+    /// The mint is to go back to an earlier era, which is sealed. Only a restart that accepts a loss can follow.
+    Revert(Reversion),
 }
 
 /// The one motion that an operator is in favour of, if there is one.

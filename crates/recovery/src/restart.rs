@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use harbormint_checkpoint::{Inventory, Provenance};
-use harbormint_protocol::{Eras, Federation, GuardianId, Motion, Position, Restart};
+use harbormint_protocol::{Eras, Federation, GuardianId, Motion, Position, Restart, Reversion};
 
 use crate::recording::Tip;
 
@@ -55,9 +55,19 @@ pub enum Objection {
     #[error(
         "no ledger reaches block {start}, at which this era began, and no restart can go back behind \
          that. The longest ends at block {longest}. Find a later data folder or backup, and start its \
-         guardian on a copy of it. Keep every `damaged-*` folder"
+         guardian on a copy of it. Keep every `damaged-*` folder. If only backups of an earlier era \
+         are left, see `harbormint recover revert --help`"
     )]
     BeforeTheEra { start: u64, longest: u64 },
+    #[error("the mint cannot go back to era {0}: it is no earlier era, or has been given up")]
+    NoEarlierEra(u32),
+    #[error(
+        "guardian {guardian} is at block {height}, and that era ended at block {end}, so a later era \
+         can go on. If that guardian lies, add `--without {guardian}`"
+    )]
+    PastThatEra { guardian: GuardianId, height: u64, end: u64 },
+    #[error("the mint has gone back to an earlier era, so a restart takes `--accept-loss`")]
+    Reverted,
     #[error("this era is not sealed yet")]
     NotSealed,
     #[error("only {0} guardians have sealed, and a restart takes {1}. Try again in a moment")]
@@ -134,7 +144,7 @@ impl Survey {
         votes.sort_unstable();
         let voted_height = votes.into_iter().nth_back(federation.f()).unwrap_or(0);
         let heights =
-            rows.iter().map(|row| row.certified_height).chain(eras.restarts().map(|it| it.height));
+            rows.iter().map(|row| row.certified_height).chain(eras.beginning().map(|it| it.height));
         let secured_height = heights.max().unwrap_or(0);
         let absent = federation.guardian_ids().filter(|id| !inventories.contains_key(id)).collect();
         let (quorum, originals_min) = (federation.t(), federation.n() - federation.t() + 1);
@@ -162,10 +172,30 @@ impl Survey {
         Ok(Motion::Seal(self.eras.current()))
     }
 
+    /// The motion to give up the eras after the one with the number `resumed`. It cannot be undone, so
+    /// every guardian must have shown that it has no ledger of those.
+    pub fn revert(
+        &self,
+        resumed: u32,
+        without: &BTreeSet<GuardianId>,
+    ) -> Result<Motion, Objection> {
+        let end = self.eras.end_of(resumed).ok_or(Objection::NoEarlierEra(resumed))?;
+        if let Some((guardian, it)) = self.heeded(without).find(|(_, it)| it.height >= end) {
+            return Err(Objection::PastThatEra { guardian, height: it.height, end });
+        }
+        if let Some(absent) = self.absent.difference(without).next() {
+            return Err(Objection::Absent(*absent));
+        }
+        Ok(Motion::Revert(Reversion { ended: self.eras.current(), resumed }))
+    }
+
     /// The motion to restart at the last block of the guardian `me`.
     pub fn restart(&self, me: GuardianId, choices: &Choices) -> Result<Motion, Objection> {
         if !self.eras.is_sealed() {
             return Err(Objection::NotSealed);
+        }
+        if self.eras.is_reverted() && !choices.accept_loss {
+            return Err(Objection::Reverted);
         }
         let (guardian, height) = self.longest(&choices.without)?;
         if height < self.secured_height && !choices.accept_loss {
@@ -245,7 +275,7 @@ impl Survey {
         }
         let longest = self.heeded(without).map(|(id, it)| (id, it.height)).max_by_key(|it| it.1);
         // No empty ledger is ever restarted.
-        let start = self.eras.restarts().last().map_or(1, |it| it.height);
+        let start = self.eras.beginning().map_or(1, |it| it.height);
         longest.filter(|(_, height)| *height >= start).ok_or(Objection::BeforeTheEra {
             start,
             longest: longest.map_or(0, |(_, height)| height),

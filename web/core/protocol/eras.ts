@@ -1,9 +1,10 @@
-// A mint's seals, restarts and handovers. See "Lost links" in `docs/amendments.md`.
+// A mint's seals, restarts, handovers and reversions. See "Lost links" in `docs/amendments.md`.
 
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { Seating } from "./amendments.ts";
-import { bytes32, equal, list, oneOf, string, struct, u64, u8, where } from "./borsh.ts";
+import { bytes32, equal, list, oneOf, string, struct, u32, u64, u8, where } from "./borsh.ts";
 import type { Hex, Value } from "./borsh.ts";
-import type { Federation, Handover } from "./federation.ts";
+import { reseated, type Federation, type Handover } from "./federation.ts";
 import { hash, isSigned, Signature } from "./signing.ts";
 
 const Nothing = struct({});
@@ -23,6 +24,7 @@ const Motion = oneOf({
   adopt: where(Nothing, () => false),
   replaceReserve: struct({ era: bytes32, previous: bytes32, identity: bytes32, url: string }),
   handover: struct({ end: Restart, seating: Seating }),
+  revert: struct({ ended: bytes32, resumed: u32 }),
 });
 export const Eras = list(
   struct({
@@ -64,16 +66,21 @@ export interface Beginning {
   writesOff: boolean;
   position: bigint;
   head: Hex;
+  /** Its place among the steps. */
+  place: number;
+  /** Operators have since gone back to an earlier era. */
+  isGivenUp: boolean;
 }
 
 /** Those among the steps of `eras`, as far as these are valid and hand over as the mint's links do. */
 export function beginningsOf(mint: Federation, eras: Eras): Beginning[] {
-  const beginnings = [];
-  const seatings = changesOf(mint).flatMap((it) => (it.kind === "seatGuardian" ? [it.value] : []));
-  const rosters = mint.rosters();
-  let [era, handovers, reserves] = [FIRST_ERA, 0, [mint.charter.reserve.identity]];
-  for (const { motion, approvals, countersignature } of eras) {
-    const { guardians, t } = rosters[handovers]!;
+  const all: (Beginning & { seating?: Value<typeof Seating> })[] = [];
+  const handovers = () => all.filter((it) => it.isHandover && !it.isGivenUp);
+  const founders: { identity: Hex }[] = mint.charter.guardians;
+  let [era, reserves] = [FIRST_ERA, [mint.charter.reserve.identity]];
+  for (const [place, { motion, approvals, countersignature }] of eras.entries()) {
+    // The links lack a seating that was given up, so the roster comes from the steps themselves.
+    const guardians = handovers().reduce((before, it) => reseated(before, it.seating!), founders);
     const signers = guardians.filter(({ identity }, seat) => {
       const approval = approvals.find((it) => it.guardian === seat);
       return (
@@ -85,33 +92,52 @@ export function beginningsOf(mint: Federation, eras: Eras): Beginning[] {
       if (value.previous !== reserves.at(-1)) break;
       reserves = [...reserves, value.identity];
     }
-    const reserve = reserves.at(-1)!;
+    const [reserve, t] = [
+      reserves.at(-1)!,
+      guardians.length - Math.floor((guardians.length - 1) / 3),
+    ];
     if (signers.length < t || !isSigned(reserve, resolved(mint, motion), countersignature)) break;
+    if (kind === "revert") {
+      if (value.ended !== era) break;
+      for (const later of all.slice(value.resumed)) later.isGivenUp = true;
+      era = hash("reversion", bytes32.write(value.ended), u32.write(value.resumed));
+    }
     if (kind !== "restart" && kind !== "handover") continue;
     const end = kind === "restart" ? value : value.end;
     if (end.previous !== era) break;
-    const [isHandover, seating] = [kind === "handover", seatings[handovers]];
-    if (kind === "handover" && !(seating && equal(Seating, seating, value.seating))) break;
-    const writesOff = end.flags.kind === "writesOff" || end.flags.kind === "both";
-    const { position, head } = end;
     era = hash("era", Restart.write(end));
-    beginnings.push({ era, isHandover, roster: handovers, reserves, writesOff, position, head });
-    if (isHandover) handovers++;
+    all.push({
+      era,
+      isHandover: kind === "handover",
+      ...(kind === "handover" && { seating: value.seating }),
+      roster: handovers().length,
+      reserves,
+      writesOff: end.flags.kind === "writesOff" || end.flags.kind === "both",
+      position: end.position,
+      head: end.head,
+      place,
+      isGivenUp: false,
+    });
   }
-  return beginnings;
+  const seatings = changesOf(mint).flatMap((it) => (it.kind === "seatGuardian" ? [it.value] : []));
+  const other = handovers().find(
+    ({ seating }, nth) => !(seatings[nth] && equal(Seating, seatings[nth], seating!)),
+  );
+  return other ? all.slice(0, all.indexOf(other)) : all;
 }
 
 /** The last valid one. Former guardians can make up steps with a reserve of their own, so the links must know each. */
 export function handoverIn(mint: Federation, eras: Eras): Handover | undefined {
   const [all, known] = [beginningsOf(mint, eras), reservesOf(mint)];
   const last = all.findLast(
-    (it) => it.isHandover && it.reserves.every((key) => known.includes(key)),
+    (it) => it.isHandover && !it.isGivenUp && it.reserves.every((key) => known.includes(key)),
   );
   if (!last) return undefined;
   const begun = all
     .slice(0, all.indexOf(last) + 1)
-    .map(({ era, isHandover }) => ({ era, isHandover }));
-  return { roster: last.roster + 1, eras: begun, position: last.position, head: last.head };
+    .map(({ era, isHandover, isGivenUp }) => ({ era, isHandover: isHandover && !isGivenUp }));
+  const steps = bytesToHex(Eras.write(eras.slice(0, last.place + 1)));
+  return { roster: last.roster + 1, eras: begun, position: last.position, head: last.head, steps };
 }
 
 /**
@@ -124,12 +150,13 @@ export function signerOfLoss(
   theirs: Beginning[],
 ): "operators" | "reserve" | undefined {
   const { roster: handedOver = 0, eras = [] } = ours.handover ?? {};
-  const restarts = theirs.filter((it) => !it.isHandover);
+  const standing = theirs.filter((it) => !it.isGivenUp);
+  const restarts = standing.filter((it) => !it.isHandover);
   const lost = eras.filter((it) => it.isHandover)[kept];
   if (!lost) return restarts.some((it) => it.roster >= kept) ? "operators" : undefined;
   // The eras that have led to our handover are older than the seating.
   const later = restarts.filter(({ era }) => eras.every((it) => it.era !== era));
-  if (later.length === 0 || theirs.some(({ era }) => era === lost.era)) return undefined;
+  if (later.length === 0 || standing.some(({ era }) => era === lost.era)) return undefined;
   const isOurs = (it: Beginning) => it.reserves.at(-1) === reservesOf(ours).at(-1);
   return handedOver === ours.rosters().length - 1 && later.some(isOurs) ? "reserve" : "operators";
 }

@@ -69,6 +69,8 @@ export interface Handover {
   /** Where the ledger stood. */
   position: bigint;
   head: Hex;
+  /** The signed steps up to this one, for a mint update. */
+  steps?: Hex;
 }
 
 /** The list of guardians after a seating. They are in the order of their keys. */

@@ -5,6 +5,7 @@ import { bech32m } from "@scure/base";
 import { Code, Problem } from "../errors.ts";
 import { TOKEN_NOTES_MAX } from "../limits.ts";
 import { Link } from "./amendments.ts";
+import { Eras } from "./eras.ts";
 import { bytes32, decode, list, string, struct, u8, where, type Codec } from "./borsh.ts";
 import { KeysetId } from "./keysets.ts";
 import { Payee } from "./locks.ts";
@@ -33,6 +34,8 @@ export const LockedNotes = notes(
 );
 export const LockedTokenText = textForm("hmlocked", struct({ payee: Payee, notes: LockedNotes }));
 export const UpdateText = textForm("hmupdate", list(Link));
+/** An update with a seating goes on with the steps that have led to its handover. */
+export const UpdateWithErasText = textForm("hmupdate", struct({ links: list(Link), eras: Eras }));
 
 export function textForm<T>(prefix: Prefix, codec: Codec<T>) {
   const name = CODE_NAMES[prefix];

@@ -499,9 +499,10 @@ export class Wallet {
    * If they do not fit one text, it has the first of those, or with no `after` the newest.
    */
   mintUpdate({ after }: { after?: number } = {}): string | undefined {
-    const { chain, hasRotated } = this.mint;
+    const { chain, hasRotated, handover } = this.mint;
     const links = chain.slice(after).map(({ link }) => link);
-    return hasRotated ? updateText(links, after === undefined ? "newest" : "oldest") : undefined;
+    const end = after === undefined ? "newest" : "oldest";
+    return hasRotated ? updateText(links, end, handover) : undefined;
   }
 
   /** Follows a payer's `mintUpdate`, with no network. `accept` does so with one in the token's text. */

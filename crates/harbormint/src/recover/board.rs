@@ -65,7 +65,12 @@ impl Signatory {
         let approval = minutes.next_approval(&self.federation, &self.keys, motion);
         let approval = approval.expect("the keys are a guardian's");
         self.reserve.approve(approval.clone()).await.context(NO_RESERVE)?;
+        let roster = self.federation.roster_number();
         let minutes = self.minutes().await?;
+        // The reserve drops approvals whose numbers the new roster gives to others.
+        if self.federation.roster_number() != roster {
+            return Ok(minutes);
+        }
         ensure!(minutes.approvals.contains(&approval), "the reserve has not kept it: try again");
         say(&match &approval.motion {
             Some(motion) => format!("Signed. {}", self.tally(&minutes, motion)),

@@ -57,6 +57,20 @@ enum Step {
         #[arg(long, value_name = "GUARDIAN,...", value_delimiter = ',')]
         without: Vec<u8>,
     },
+    /// Approve going back to an earlier era and its guardians, if only backups of that era are left.
+    ///
+    /// All later payments are given up, and this cannot be undone. First make sure that enough of that
+    /// era's operators still have their key files, since they must then sign `restart --accept-loss`.
+    Revert {
+        /// The present era's number, as `harbormint recover` shows it.
+        era: usize,
+        /// The number of the era in which the newest backup was taken.
+        #[arg(long, value_name = "ERA")]
+        to: u32,
+        /// Do not wait for these guardians, nor heed their longer ledgers.
+        #[arg(long, value_name = "GUARDIAN,...", value_delimiter = ',')]
+        without: Vec<u8>,
+    },
     /// Approve a new reserve in place of one whose key is lost. This seals the era too.
     ///
     /// Its keeper first starts it with `--take-over`. Then follow `restart` and `adopt`.
@@ -94,6 +108,10 @@ impl Command {
                     let without = without.into_iter().map(GuardianId).collect();
                     let choices = Choices { accept_loss, accept_risk, without };
                     restart::restart(&operator, era, &choices).await
+                }
+                Some(Step::Revert { era, to, without }) => {
+                    let without = without.into_iter().map(GuardianId).collect();
+                    restart::revert(&operator, (era, to), &without).await
                 }
                 Some(Step::ReplaceReserve { reserve }) => {
                     restart::replace_reserve(&operator, reserve).await

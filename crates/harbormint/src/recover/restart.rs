@@ -58,6 +58,35 @@ pub async fn seal(operator: &Signatory, era: usize) -> Result<()> {
     say(&format!("Era {era} is sealed."))
 }
 
+pub async fn revert(
+    operator: &Signatory,
+    (era, resumed): (usize, u32),
+    without: &BTreeSet<GuardianId>,
+) -> Result<()> {
+    let mut minutes = minutes_since(operator, era).await?;
+    ensure!(number(&minutes.eras) == era, "the mint is in era {}", number(&minutes.eras));
+    let is_done =
+        |eras: &Eras| eras.is_reverted() && eras.number_at(u64::MAX) == u64::from(resumed);
+    if !is_done(&minutes.eras) {
+        let is_enough = |it: &Survey| it.revert(resumed, without).is_ok();
+        let motion =
+            survey(operator, &minutes, without, is_enough).await?.revert(resumed, without)?;
+        reserve_amendments(operator).await?;
+        say(&format!("You approve {}.", describe(&motion)))?;
+        minutes =
+            operator.uphold(motion, async |it| is_done(&it.eras) || number(&it.eras) > era).await?;
+    }
+    if !is_done(&minutes.eras) {
+        return Ok(());
+    }
+    let names = Vec::from_iter(operator.federation.guardians().iter().map(|it| it.name.as_str()));
+    say(&format!(
+        "The mint has gone back to era {resumed}, whose guardians are {}. Start those on fresh \
+         copies of their backups, and go on with `harbormint recover restart {era} --accept-loss`.",
+        names.join(", ")
+    ))
+}
+
 pub async fn replace_reserve(operator: &Signatory, new: ReserveInfo) -> Result<()> {
     let (federation, eras) = (&operator.federation, operator.follow_eras().await?);
     let (era, previous, identity) = (eras.current(), eras.reserve(federation), new.identity);
@@ -227,6 +256,9 @@ async fn survey(
 
     let state = if eras.is_sealed() { "sealed" } else { "not sealed" };
     say(&format!("The mint is in era {}, which is {state}.", number(eras)))?;
+    if eras.is_reverted() {
+        say(&format!("Its operators have gone back to era {}.", eras.number_at(u64::MAX)))?;
+    }
     for ((id, answer), guardian) in answers.iter().zip(federation.guardians()) {
         let holds =
             answer.as_ref().map_or_else(|why| format!("no answer: {why}"), |it| holds(it, eras));
@@ -277,6 +309,12 @@ fn holds(inventory: &Inventory, eras: &Eras) -> String {
 fn describe(motion: &Motion) -> String {
     if let Motion::ReplaceReserve(Succession { identity, url, .. }) = motion {
         return format!("the reserve with the key {identity} at {url}, and to seal the era");
+    }
+    if let Motion::Revert(reversion) = motion {
+        return format!(
+            "to go back to era {}, and to give up all that came after",
+            reversion.resumed
+        );
     }
     let Motion::Restart(Restart { height, block, ledger, writes_off, .. }) = motion else {
         return "to seal the era".into();

@@ -10,7 +10,7 @@ use crate::{
     backups::{copy, empty, lose_gateway},
     gate::{reboot, secure, start, stop},
     harness::{Member, PATIENCE, payout, with_federation},
-    restart::{insist, recover, restart},
+    restart::{recover, restart},
 };
 
 const BEFORE_THE_ERA: &str = "at which this era began";
@@ -78,20 +78,5 @@ fn a_restart_that_accepts_a_loss_reopens_backups_beside_a_sound_reserve() {
         assert_eq!(member.accepted(&request).await.receipt.fact.position.accepted_losses(), 1);
         // The note of 8 has been paid out, and is good again.
         audit(&invite(local), 1, "shortfall of 8.").await;
-    });
-}
-
-#[test]
-fn operators_can_seal_an_era_that_is_later_than_every_backup() {
-    with_federation(4, async |local, member| {
-        back_up(local, &member).await;
-        member.deposit(&[3]).await;
-        restart(local, 0, 0..3, "--accept-risk");
-        start_backups(local);
-        let said = insist(local, 0, "seal 1", BEFORE_THE_ERA);
-        harbormint_known_bug::fails(1451, BEFORE_THE_ERA, || {
-            assert!(said.is_ok(), "{}", said.unwrap_err());
-        });
-        stop(local, 0..4);
     });
 }

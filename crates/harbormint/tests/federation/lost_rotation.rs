@@ -225,7 +225,7 @@ fn a_wallet_that_has_followed_a_lost_rotation_pays_before_and_after_the_next_one
             wallet(name, "deposit 100");
         }
         let (_, _, misled) = lose_a_rotation(local, &member).await;
-        let update = MintUpdate(misled.federation.amendments().0.clone());
+        let update = MintUpdate(misled.federation.amendments().0.clone(), <_>::default());
         for name in ["early", "late"] {
             wallet(name, &format!("receive --offline {update}"));
         }
@@ -240,7 +240,7 @@ fn a_wallet_that_has_followed_a_lost_rotation_pays_before_and_after_the_next_one
         wait_until(|| get(&format!("{gateway}/amendments/3")).is_some_and(|it| it == activation));
         for name in ["early", "late"] {
             wallet(name, "send 5");
-            let MintUpdate(kept) =
+            let MintUpdate(kept, _) =
                 wallet(name, "mint-update --after 0")["update"].as_str().unwrap().parse().unwrap();
             assert_eq!(kept[..3], member.federation.amendments().0[..3], "{name}");
         }

@@ -11,10 +11,11 @@ use axum::{
 };
 use harbormint_devnet::{http, poll};
 use harbormint_guardian::{Phase, Status};
-use harbormint_protocol::{Change, GuardianId, MintUpdate, ShownReceipt, decode, encode};
+use harbormint_protocol::{Change, Followed, GuardianId, MintUpdate, ShownReceipt, decode, encode};
 use rustix::process::{Pid, Signal, kill_process};
 
 mod lost_seatings;
+mod reversion;
 
 use super::{
     replacements::{Changing, Newcomer, guardian_in, pages},
@@ -340,6 +341,25 @@ fn founders_images_that_have_opened_stop_once_the_newcomer_starts() {
 }
 
 #[test]
+fn founders_images_stop_for_a_gateway_that_has_the_handover_and_no_later_receipt() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut mint = Changing::found(folder.path());
+    Member::funded(&mint.local, folder.path());
+    mint.take_images();
+    mint.change(None, true);
+    let file = mint.receipt_file().with_added_extension("amendments");
+    let saved = || decode::<Followed>(&fs::read(&file).ok()?).ok();
+    until(|| saved().is_some_and(|it| it.handovers.roster_number() == 1));
+    open_images_alone(&mut mint);
+    mint.local.start(GATEWAY).unwrap();
+    FOUNDERS.iter().for_each(|it| until(|| mint.page(*it, "/ready").0 == 503));
+
+    // They have told the reserve, so the newcomer's ledger can reopen the mint.
+    mint.start(&[4]);
+    mint.restart(1, "--accept-risk");
+}
+
+#[test]
 fn founders_images_halt_for_a_gateways_receipt_of_a_roster_that_they_have_never_heard_of() {
     let folder = tempfile::tempdir().unwrap();
     let mut mint = Changing::found(folder.path());
@@ -381,7 +401,7 @@ fn a_members_receipt_with_its_links_halts_founders_images() {
     };
     assert!(show().unwrap().contains("mint-update"));
 
-    let update = MintUpdate(mint.known.amendments().0.clone());
+    let update = MintUpdate(mint.known.amendments().0.clone(), <_>::default());
     fs::write(folder.path().join("amendments"), format!("{update}\n")).unwrap();
     until(|| {
         let said = show().unwrap();

@@ -12,10 +12,11 @@ use harbormint_crypto::{
 };
 
 use crate::{
-    Account, Amount, Cheque, Denomination, Digest, Federation, FederationId, KeysetId, Link, Lock,
-    LockedToken, Note, Overflow, OwnedNote, Payee, PaymentProof, PaymentRequest, Serial, TokenRoot,
-    TrySum,
+    Account, Amount, Cheque, Denomination, Digest, Federation, FederationId, Handovers, KeysetId,
+    Link, Lock, LockedToken, Note, Overflow, OwnedNote, Payee, PaymentProof, PaymentRequest,
+    Serial, TokenRoot, TrySum,
     limits::{DELIVERED_NOTES_MAX, PAYMENT_AMOUNT_MAX, TOKEN_NOTES_MAX},
+    trailing,
 };
 pub use codec::{TextError, TextKind};
 pub use search::{Pasted, Sighting};
@@ -59,7 +60,12 @@ pub struct GuardianCode {
 
 /// A mint's amendments, for a wallet that is offline and has not heard of a token's keyset.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct MintUpdate(pub Vec<Link>);
+pub struct MintUpdate(
+    pub Vec<Link>,
+    /// Those of its seatings. Without them, the payee could take disk images for the mint.
+    #[borsh(serialize_with = "trailing::serialize", deserialize_with = "trailing::deserialize")]
+    pub Handovers,
+);
 
 impl Invite {
     /// Invites to `federation` through these gateways.

@@ -166,3 +166,30 @@ fn a_succession_seals_the_era_and_only_the_new_key_countersigns_from_then_on() {
         );
     }
 }
+
+#[test]
+fn a_reversion_gives_up_the_later_eras_and_uses_no_number_or_position_again() {
+    let second = restarted(&Eras::default(), 5, false).unwrap();
+    let third = restarted(&second, 9, true).unwrap();
+    let revert =
+        |eras: &Eras, resumed| Motion::Revert(Reversion { ended: eras.current(), resumed });
+    assert_eq!([2, 3].map(|it| after(&third, &revert(&third, it))), [None, None]);
+    assert_eq!(after(&third, &revert(&second, 0)), None);
+
+    let back = after(&third, &revert(&third, 1)).unwrap();
+    assert!(back.is_sealed() && back.is_reverted() && back.has_ended(third.current()));
+    assert_eq!(back.beginning(), second.beginning());
+    assert_eq!([&second, &third].map(|it| back.kept_height(it)), [None, Some(9)]);
+    // Neither the old end of that era can be replayed, nor can a loss be denied.
+    for step in [restart(&second, 9, true), restart(&back, 7, false), restart(&back, 4, true)] {
+        assert_eq!(after(&back, &Motion::Restart(step)), None);
+    }
+
+    let fourth = after(&back, &Motion::Restart(restart(&back, 7, true))).unwrap();
+    assert!(fourth.verify(SMALL.federation()) && !fourth.is_reverted());
+    let at = |height| (fourth.number_at(height), fourth.start_at(height).0);
+    assert_eq!([5, 7, 8, 10].map(at), [(0, 0), (1, 50), (3, 2 * GAP + 90), (3, 2 * GAP + 90)]);
+    assert_eq!(fourth.written_off(), Position(2 * GAP + 90));
+    assert_eq!([&second, &third, &back].map(|it| fourth.kept_height(it)), [Some(7); 3]);
+    assert_eq!(after(&fourth, &revert(&fourth, 2)), None);
+}

@@ -1,7 +1,8 @@
 //! Getting from one keyset to the next: requests that a rotation has overtaken, and old notes.
 
 use harbormint_protocol::{
-    Amount, Conflict, Federation, Inputs, KeysetId, Link, MintUpdate, Note, NoteFee, Record, encode,
+    Amount, Conflict, Federation, Followed, Handovers, Inputs, KeysetId, Link, MintUpdate, Note,
+    NoteFee, Record, encode,
 };
 
 use crate::{
@@ -91,8 +92,9 @@ impl Wallet {
     }
 
     /// Follows the amendments that a payer has handed over, and keeps them. Needs no network.
-    pub fn take_update(&self, MintUpdate(links): &MintUpdate) -> Result<(), Error> {
+    pub fn take_update(&self, MintUpdate(links, handovers): &MintUpdate) -> Result<(), Error> {
         self.federation.follow(links);
+        self.federation.follow_handovers(handovers.eras());
         self.keep_amendments()?;
         let chain = self.federation.amendments();
         let is_followed = |last: &Link| chain.0.iter().any(|it| it.amendment == last.amendment);
@@ -101,14 +103,15 @@ impl Wallet {
 
     /// What a payee needs who is offline, and knows only the first `known` amendments, as far as it fits one text.
     pub fn update_after(&self, known: usize) -> MintUpdate {
-        MintUpdate(fitting(self.federation.amendments().0.iter().skip(known)))
+        fitting(self.federation.amendments().0.iter().skip(known), &self.federation.handovers())
     }
 
     /// For a payee of whom that is not known: the newest amendments that fit one text.
     pub fn newest_update(&self) -> MintUpdate {
-        let mut links = fitting(self.federation.amendments().0.iter().rev());
-        links.reverse();
-        MintUpdate(links)
+        let Followed { chain, handovers } = self.federation.followed();
+        let mut update = fitting(chain.0.iter().rev(), &handovers);
+        update.0.reverse();
+        update
     }
 
     /// The request that moves the held notes of one older keyset to the active one.
@@ -152,8 +155,10 @@ impl Wallet {
     }
 }
 
-fn fitting<'a>(links: impl Iterator<Item = &'a Link>) -> Vec<Link> {
-    let mut room = UPDATE_BYTES_MAX;
+fn fitting<'a>(links: impl Iterator<Item = &'a Link>, handovers: &Handovers) -> MintUpdate {
+    let mut room = UPDATE_BYTES_MAX.saturating_sub(encode(handovers).len());
     let fits = |link: &&Link| room.checked_sub(encode(link).len()).map(|it| room = it).is_some();
-    links.take_while(fits).cloned().collect()
+    let links = Vec::from_iter(links.take_while(fits).cloned());
+    let has_seating = links.iter().any(|it| it.amendment.seating().is_some());
+    MintUpdate(links, if has_seating { handovers.clone() } else { Handovers::default() })
 }

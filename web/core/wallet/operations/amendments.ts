@@ -11,12 +11,13 @@ import {
   verifyLink,
   type Link,
 } from "../../protocol/amendments.ts";
-import { beginningsOf, handoverIn, signerOfLoss, type Beginning } from "../../protocol/eras.ts";
+import { beginningsOf, handoverIn, signerOfLoss } from "../../protocol/eras.ts";
+import type { Beginning, Eras } from "../../protocol/eras.ts";
 import { Federation, type Roster } from "../../protocol/federation.ts";
 import { isAttested, type Receipt } from "../../protocol/statements.ts";
-import { UpdateText } from "../../protocol/text.ts";
 import { reroute, type Context } from "../context.ts";
 import { nextNumber, operationsBetween, replaceLinks } from "../store/past.ts";
+import { readUpdate } from "../updates.ts";
 import { dropVoidNotes } from "./void-notes.ts";
 
 /** How far back a wallet looks for receipts of a roster that it is to drop. */
@@ -55,7 +56,8 @@ export async function followUntil(context: Context, hasLearned: () => boolean): 
 /** Follows a mint update. The links before a false one are true, and are kept with the next write. */
 export async function takeUpdate(context: Context, text: string): Promise<void> {
   const { mint } = context;
-  for (const link of UpdateText.parse(text)) {
+  const { links, eras } = readUpdate(text);
+  for (const link of links) {
     if (hasFollowed(mint, link)) continue;
     try {
       verifyLink(mint, mint.chain.length, link);
@@ -65,6 +67,7 @@ export async function takeUpdate(context: Context, text: string): Promise<void> 
     }
     extend(mint, link);
   }
+  takeHandover(mint, eras);
   await write(context);
 }
 
@@ -140,12 +143,17 @@ async function isWrittenOff(
 /** Asks for the handover of the last seating, if the wallet lacks that. It may be yet to come. */
 async function followHandover(context: Context, source = context.gateways): Promise<void> {
   const { mint } = context;
-  const [roster, known] = [mint.rosters().length - 1, () => mint.handover?.roster ?? 0];
-  if (known() === roster) return;
-  const handover = handoverIn(mint, await source.erasUpTo(roster));
-  if (!handover || handover.roster <= known()) return;
+  const roster = mint.rosters().length - 1;
+  if ((mint.handover?.roster ?? 0) === roster) return;
+  if (takeHandover(mint, await source.erasUpTo(roster))) await write(context);
+}
+
+/** Whether `eras` had a later one than the mint's. */
+function takeHandover(mint: Federation, eras: Eras): boolean {
+  const handover = handoverIn(mint, eras);
+  if (!handover || handover.roster <= (mint.handover?.roster ?? 0)) return false;
   mint.handover = handover;
-  await write(context);
+  return true;
 }
 
 async function followBy(context: Context, next: () => Promise<Link | undefined>): Promise<void> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_ordering::{FinalBlock, Handle, Heard};
-use harbormint_protocol::Eras;
+use harbormint_protocol::{Era, Eras, Restart};
 use tokio::sync::mpsc;
 
 use crate::{
@@ -66,7 +66,8 @@ impl<E: Runtime> Gossip<E> {
     pub async fn hear(&mut self, EraNews { eras, highest }: EraNews, part: Part) {
         let (ours, federation) = (self.seat.eras.clone(), self.seat.federation.clone());
         let height = self.ordering.status().borrow().delivered_height;
-        let is_wanted = |it: &Arc<FinalBlock>| it.era == ours.current() && it.height() > height;
+        let era = ours.beginning().map_or(Era::FIRST, Restart::era);
+        let is_wanted = |it: &Arc<FinalBlock>| it.era == era && it.height() > height;
         let highest = highest.filter(|it| ours.is_sealed() && is_wanted(it));
         if eras == ours && highest.is_none() {
             return;

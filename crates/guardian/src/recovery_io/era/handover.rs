@@ -111,7 +111,9 @@ impl EraFile {
             let checkpoint_height =
                 store::set_aside_void(context, quarantine, federation, &eras).await?;
             let by_operators = eras.restarts().filter(|it| !eras.is_handed_over(it.previous));
-            let end = if let Some(last) = by_operators.filter(|it| it.height >= height).last() {
+            let end = if eras.is_reverted() {
+                EraEnd::Restart
+            } else if let Some(last) = by_operators.filter(|it| it.height >= height).last() {
                 let start = eras.start_at(last.height.saturating_add(1));
                 lost_history::end_halt_before(context, quarantine, start).await?;
                 EraEnd::Restart
@@ -163,10 +165,10 @@ impl EraFile {
             );
             return Ok(());
         };
-        let end = eras.restarts().find(|restart| restart.previous == self.eras.current());
-        let Some(end) = end.filter(|_| eras.extends(&self.eras, federation)) else { return Ok(()) };
+        let height = eras.kept_height(&self.eras).filter(|_| eras.extends(&self.eras, federation));
+        let Some(height) = height else { return Ok(()) };
         // The folder has been in a later era, and may have voted there.
-        let handover = Some(Handover { height: end.height, is_new_voter: false });
+        let handover = Some(Handover { height, is_new_voter: false });
         self.register.set(context, Saved { eras, answered_height: 0, handover }).await?;
         tracing::warn!(
             "the data folder had lost its era, which the reserve has shown: starting again"
@@ -201,8 +203,7 @@ impl EraFile {
         let is_new_voter = self.eras.is_sealed()
             || !ordering.borrow().lost_disk
             || monitor.lifecycle().may_testify();
-        let end = eras.restarts().find(|restart| restart.previous == self.eras.current());
-        let handover = end.map(|end| Handover { height: end.height, is_new_voter });
+        let handover = eras.kept_height(&self.eras).map(|height| Handover { height, is_new_voter });
         let (era, sealed) = (eras.restarts().count(), eras.is_sealed());
         let note = self.run_file.read()?.filter(|it| it.era == eras.current());
         let answered_height = note.and_then(|it| it.answered_height()).unwrap_or(0);

@@ -4,7 +4,7 @@ use harbormint_client::{
     Config, Quorum,
     amendments::{follow_gateway, follow_guardian},
 };
-use harbormint_protocol::{Federation, Followed};
+use harbormint_protocol::Federation;
 use harbormint_transport::http::proxy::Proxy;
 
 use super::*;
@@ -116,6 +116,30 @@ fn a_client_takes_no_restart_from_before_a_seating_for_its_loss() {
     }
 }
 
+#[test]
+fn a_mint_update_carries_the_handovers_so_that_its_reader_keeps_the_seating() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut mint = Changing::found(folder.path());
+    mint.restart(0, "--accept-risk");
+    let alice = Member::funded(&mint.local, folder.path());
+    let carol = Member::join(&mint.local, folder.path().join("carol"));
+    let update = |member: &Member| {
+        member.succeeds("mint-update")["update"].as_str().unwrap().parse::<MintUpdate>().unwrap()
+    };
+    mint.lose(|mint| {
+        mint.change(None, true);
+        alice.succeeds("balance");
+    });
+    let mut offline = carol.start("receive --offline -");
+    writeln!(offline.stdin.take().unwrap(), "{}", update(&alice)).unwrap();
+    assert!(offline.wait_with_output().unwrap().status.success());
+    for way in ["", " --direct"] {
+        carol.start(&format!("balance --timeout 6{way}")).wait_with_output().unwrap();
+        assert_eq!(update(&carol).0, mint.known.amendments().0);
+    }
+    assert_eq!(update(&carol).1.roster_number(), 1);
+}
+
 /// The three who stayed are a quorum of both rosters, so their images sign valid receipts.
 #[test]
 fn a_wallet_that_has_followed_a_replacement_takes_no_token_from_the_images_of_those_who_stayed() {
@@ -130,7 +154,7 @@ fn a_wallet_that_has_followed_a_replacement_takes_no_token_from_the_images_of_th
         bob.succeeds("balance");
         // She learns the links offline, and so no handover.
         let mut offline = carol.start("receive --offline -");
-        let update = MintUpdate(mint.known.amendments().0.clone());
+        let update = MintUpdate(mint.known.amendments().0.clone(), <_>::default());
         writeln!(offline.stdin.take().unwrap(), "{update}").unwrap();
         assert!(offline.wait_with_output().unwrap().status.success());
     });
@@ -254,9 +278,13 @@ fn a_gateway_keeps_the_links_of_a_receipt_that_halts_nobody() {
     let followed = update();
     mint.stop(&[4, 5]);
     mint.roster = roster;
+    // The gateway would stop the images before their restart.
+    let gateway = Pid::from_raw(mint.local.pid(GATEWAY).unwrap() as i32).unwrap();
+    kill_process(gateway, Signal::STOP).unwrap();
     mint.start_images(&FOUNDERS);
     mint.wait_until_ready(&FOUNDERS);
     mint.restart(1, "--accept-risk");
+    kill_process(gateway, Signal::CONT).unwrap();
 
     let url = pages(&mint.local, 0);
     until(|| mint.links_left(&other, &url) == 0);

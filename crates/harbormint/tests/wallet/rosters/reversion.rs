@@ -1,0 +1,94 @@
+//! Only backups from before a restart or a change of guardians are left, and the reserve is sound.
+
+use super::*;
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-r").arg(from).arg(to).status().unwrap().success());
+}
+
+impl Changing<'_> {
+    fn back_up(&mut self, site: usize) {
+        self.stop(&[site]);
+        copy(&self.data(site), &self.data(site).with_extension("backup"));
+        self.start(&[site]);
+        self.wait_until_ready(&FOUNDERS);
+    }
+
+    /// Guardians that have no backup start on empty folders.
+    fn start_backups(&mut self, sites: &[usize]) {
+        self.stop(sites);
+        for data in sites.iter().map(|it| self.data(*it)) {
+            fs::remove_dir_all(&data).unwrap();
+            if data.with_extension("backup").exists() {
+                copy(&data.with_extension("backup"), &data);
+            }
+        }
+        self.start(sites);
+    }
+
+    fn is_told(&self, step: &str, words: &str) {
+        let began = std::time::Instant::now();
+        while let (is_done, said) = self.recover(&self.roster[0].1, step)
+            && (is_done || !said.contains(words))
+        {
+            assert!(!is_done && began.elapsed() < Duration::from_secs(60), "{said}");
+        }
+    }
+}
+
+/// The backups are of different ages, and the gateway and Alice follow `change`, which leads to `era`.
+fn reopen_the_founders_backups_after(era: usize, change: impl FnOnce(&mut Changing)) {
+    let folder = tempfile::tempdir().unwrap();
+    let mut mint = Changing::found(folder.path());
+    let alice = Member::funded(&mint.local, folder.path());
+    let bob = Member::join(&mint.local, folder.path().join("bob"));
+    [0, 1].into_iter().for_each(|it| mint.back_up(it));
+    let (spent, unspent) = (alice.token("send 100"), alice.token("send 10"));
+    bob.succeeds(&format!("receive {spent}"));
+    [2, 3].into_iter().for_each(|it| mint.back_up(it));
+    let carol = Member::join(&mint.local, folder.path().join("carol"));
+    let founders = mint.roster.clone();
+    bob.succeeds(&format!("receive {}", alice.token("send 1")));
+    change(&mut mint);
+    alice.succeeds("balance");
+    carol.succeeds(&format!("receive {}", alice.token("send 1")));
+    let revert = format!("revert {era} --to 0");
+    mint.is_told(&revert, "so a later era can go on");
+
+    mint.start_backups(&mint.sites());
+    mint.is_told(&format!("seal {era}"), "recover revert");
+    mint.agree(&revert, "has gone back to era 0");
+    mint.roster = founders;
+    mint.start_backups(&FOUNDERS);
+    mint.is_told(&format!("restart {era} --accept-risk"), "takes `--accept-loss`");
+    mint.agree(&format!("restart {era} --accept-loss"), "has begun");
+    mint.wait_until_ready(&FOUNDERS);
+
+    until(|| mint.gateway_lacks(1));
+    assert_eq!(carol.exits(1, &format!("receive {spent} --timeout 600"))["error"]["code"], 201);
+    carol.succeeds(&format!("receive {unspent}"));
+    bob.succeeds("redeem 50");
+    let audit = || Command::new(PROGRAM).args(["audit", &mint.invite]).output().unwrap();
+    until(|| audit().status.success());
+
+    // The mint can change its guardians again, and a guardian can replay all of that.
+    mint.known.rely_on(&<_>::default());
+    mint.change(None, true);
+    mint.stop(&[0]);
+    mint.start(&[0]);
+    mint.wait_until_ready(&[0]);
+    bob.succeeds("redeem 10");
+}
+
+#[test]
+fn backups_from_before_a_signed_restart_reopen_the_mint() {
+    reopen_the_founders_backups_after(1, |mint| mint.restart(0, "--accept-risk"));
+}
+
+#[test]
+fn backups_from_before_an_addition_and_a_replacement_reopen_the_mint() {
+    reopen_the_founders_backups_after(2, |mint| {
+        mint.change(None, true);
+        mint.change(Some(0), true);
+    });
+}
