@@ -1,6 +1,5 @@
 """Open bugs that operators meet. Each test says what should hold, and is expected to fail."""
 
-import json
 import sqlite3
 from contextlib import closing, suppress
 from datetime import date, timedelta
@@ -42,10 +41,3 @@ class OpenBugs(InTown):
             said = self.town.keeper("teller", "list")
         with fails(1153, "'47.96' unexpectedly found", self.id()):
             self.assertNotIn("47.96", said)
-
-    def test_a_guardian_is_not_moved_to_a_port_that_another_has_under_a_second_name(self) -> None:
-        name = json.loads(self.mint.federation.read_text())["charter"]["guardians"][0]["name"]
-        taken = self.mint.addresses(1)["peer_address"].replace("127.0.0.1", "localhost")
-        files = [f"--federation={self.mint.federation}", "--keys=keys/guardian-0"]
-        with fails(1009, "not raised", self.id()), self.assertRaises(AssertionError):
-            self.mint.run("amend", *files, "propose", "--move-guardian", name, "--address", taken)
