@@ -92,7 +92,7 @@ impl Proposal {
         let mut changes = Vec::new();
         if let Some((name, address)) = self.move_guardian.zip(self.address) {
             let seat = seat_of(federation, &name)?;
-            address.check_free(&roster_without(federation, Some(seat)))?;
+            address.check_free_in_dns(&roster_without(federation, Some(seat)))?;
             changes.push(Change::MoveGuardian(seat, address.lines()?));
         }
         for (urls, change) in [
@@ -157,7 +157,7 @@ fn seating(
         let namesake = seat_of(federation, &name).ok();
         ensure!(namesake.is_none() || namesake == seat, "another guardian is called {name}");
         let site = code.address.parse::<Site>()?;
-        site.check_free(&roster_without(federation, seat))?;
+        site.check_free_in_dns(&roster_without(federation, seat))?;
         Ok(Newcomer { name: name.parse()?, identity: code.identity, site: site.lines()? })
     };
     let (seating, misfit) = match (seat, code.map(newcomer).transpose()?) {

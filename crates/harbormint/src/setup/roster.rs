@@ -1,8 +1,16 @@
 //! From the guardians' codes to the roster. A code comes from a stranger, so all of it is checked.
 
-use std::{collections::BTreeSet, fmt, net::Ipv6Addr, str::FromStr};
+use std::{
+    collections::BTreeSet,
+    fmt,
+    net::{Ipv6Addr, ToSocketAddrs},
+    str::FromStr,
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
+};
 
-use anyhow::{Context, Error, Result, bail, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{Federation, Guardian, GuardianCode, GuardianId};
 use harbormint_transport::address;
@@ -15,6 +23,7 @@ pub struct Site {
 }
 
 const PORT_DEFAULT: u16 = 7400;
+const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(5);
 pub const NAME_CHARS_MAX: usize = 64;
 
 /// The order of the codes does not matter, so that all who have the same ones get one roster.
@@ -64,23 +73,52 @@ pub fn seat_of(federation: &Federation, name: &str) -> Result<GuardianId> {
     named.map(|(seat, _)| seat).with_context(|| format!("no guardian is called {name}"))
 }
 
+fn ports(guardian: &Guardian) -> [String; 3] {
+    let pages = guardian.url.trim_start_matches("http://").trim_end_matches('/');
+    [&guardian.peer_address, &guardian.client_address, pages].map(str::to_lowercase)
+}
+
 impl Site {
     /// Fails if one of `others` has one of its three ports. Only one of the two could run.
     pub fn check_free<'a>(&self, others: impl IntoIterator<Item = &'a Guardian>) -> Result<()> {
-        let ports = |it: &Guardian| {
-            let pages = it.url.trim_start_matches("http://").trim_end_matches('/');
-            [&it.peer_address, &it.client_address, pages].map(str::to_lowercase)
-        };
         let ours = ports(&self.guardian("", PublicKey([0; 32])));
         for other in others {
             if let Some(taken) = ports(other).iter().find(|it| ours.contains(it)) {
-                bail!(
-                    "{} listens at {taken}, and a guardian at {self} needs that port too",
-                    other.name
-                );
+                return Err(self.clash(other, taken));
             }
         }
         Ok(())
+    }
+
+    /// [`Self::check_free`], also where one host has two names. A name that is slow to resolve passes.
+    pub fn check_free_in_dns(&self, others: &[Guardian]) -> Result<()> {
+        self.check_free(others)?;
+        let look_up = |guardian: &Guardian| {
+            let (addresses, (found, answer)) = (ports(guardian), mpsc::channel());
+            thread::spawn(move || {
+                let sockets = addresses.iter().flat_map(|it| it.to_socket_addrs()).flatten();
+                found.send(Vec::from_iter(sockets))
+            });
+            answer
+        };
+        let deadline = Instant::now() + LOOK_UP_TIMEOUT;
+        let wait = |answer: mpsc::Receiver<_>| {
+            answer
+                .recv_timeout(deadline.saturating_duration_since(Instant::now()))
+                .unwrap_or_default()
+        };
+        let theirs = Vec::from_iter(others.iter().map(look_up));
+        let ours = wait(look_up(&self.guardian("", PublicKey([0; 32]))));
+        for (other, answer) in others.iter().zip(theirs) {
+            if let Some(taken) = wait(answer).iter().find(|it| ours.contains(it)) {
+                return Err(self.clash(other, taken));
+            }
+        }
+        Ok(())
+    }
+
+    fn clash(&self, other: &Guardian, taken: impl fmt::Display) -> Error {
+        anyhow!("{} listens at {taken}, and a guardian at {self} needs that port too", other.name)
     }
 
     /// Its three addresses, as an amendment has them.

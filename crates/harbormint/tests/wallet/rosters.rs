@@ -487,7 +487,11 @@ fn no_guardian_is_added_at_or_moved_to_a_port_of_another() {
         let identity = harbormint_crypto::ed25519::SigningKey::from_seed([7; 32]).public();
         harbormint_protocol::GuardianCode { identity, name: "New".into(), address: address.into() }
     };
+    let alias = other.peer_address.replace("127.0.0.1", "localhost");
+    assert_ne!(alias, other.peer_address);
     for options in [
+        vec!["--add-guardian", &code(&alias).to_string()],
+        vec!["--move-guardian", &mover.name, "--address", &alias],
         vec!["--add-guardian", &code(&other.peer_address).to_string()],
         vec!["--move-guardian", &mover.name, "--address", &other.client_address],
     ] {
