@@ -1,6 +1,6 @@
 # Bug 1240: with one guardian dead, a power cut closes the mint until operators act
 
-**Open.** The fault test `together` met it, and a separate test showed it on real processes. No answer is wrong.
+**A limit of the design.** The fault test `together` met it, and a separate test showed it on real processes. No answer is wrong.
 
 **How it shows.** One guardian is off or its seat is empty, and the rest lose power. With two of seven dead, three reboots are enough. All say that every guardian must answer the roll call. They open once f+1 operators have run `--confirm-copy`.
 
@@ -16,6 +16,5 @@ To open it would give up that promise for every image that was taken while a gua
 
 [A separate review](../review-of-the-door-and-six-limits.md) found that this stands, and extended it to a reserve that runs on, as in the test, and to three reboots of seven. In the second history, let the rebooted guardians and the dead ones be cut off from the reserve and from the others at T.
 They answer without rows after a second, since payments must go on without the reserve, and then go back to their images. Those who ran on see the same silence as in a power cut.
-So the test below should come to assert that the guardians wait, and open after f+1 words.
 
-**The test.** cheats: `a_power_cut_heals_although_one_guardian_has_long_been_dead` is expected to fail.
+**The test.** cheats: `after_a_power_cut_with_one_guardian_dead_the_rest_wait_until_two_operators_give_their_word` asserts the safe default.

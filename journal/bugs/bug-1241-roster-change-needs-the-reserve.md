@@ -22,7 +22,8 @@ We argued that no such way can help while a guardian that stays is silent too. A
 - Of seven, one silent guardian, the leaver and two cheats are four, and a handover takes five. So an honest guardian who is heard would know of it.
 - Of four, it leaves out the newcomer. If a handover also took t of the next roster, then two who stay and the newcomer could bind themselves not to approve it, and so show that the era will not end.
 
-It stands only while the reserve cannot be reached and fewer than t of the next roster are heard, counting the newcomer. The test below happens to be that case, since its newcomer never runs after its last word.
-The bug stays open, and still needs a test in which only the reserve dies, or in which one of seven is silent too.
+It stands only while the reserve cannot be reached and fewer than t of the next roster are heard, counting the newcomer.
+cheats' `payments_wait_for_the_reserve_while_a_ready_newcomer_and_one_guardian_are_silent` asserts the safe default for that case.
 
-cheats' `members_pay_each_other_although_the_reserve_dies_just_as_a_newcomer_is_ready` is expected to fail.
+The rest stays open. Its cure changes who signs a handover, which every reader of eras checks, and adds a way to call a change off. It has not been tried.
+`members_pay_each_other_although_the_reserve_dies_just_as_a_newcomer_is_ready`, in which all four guardians run, is expected to fail.

@@ -6,6 +6,12 @@
 
 **The cause.** The seating wants [pledges](../pledges.md) from 2f+1 who stay of every earlier roster, and only five founders stay. Without that, two leavers, two cheats and the guardian that has missed both handovers would be a quorum of the founders.
 
-**What to try.** The wait is needed while leavers are taken for cheats, so this may be a limit of the design. No separate review has checked that argument.
+**It may be a limit of the design.** Let guardian G be cut off, and running, from before the first replacement was ordered. Take two histories that are the same for G up to then.
+
+- In the first, nobody is replaced, the reserve and two founders go down, and G comes back to the other four. They are a quorum, and must serve.
+- In the second, two of those four are replaced without G, and the other two cheat. G comes back to those four, who act as in the first history.
+
+G holds and hears the same in both, so it serves in the second too, which is a fork. Only the others can prevent that history, by not seating the second newcomer until G has pledged or been replaced.
+This rests on the promise that leavers and f cheats cannot fork the ledger. No separate review has checked it.
 
 **The test.** guardian: `a_second_replacement_needs_only_five_guardians_besides_the_leaver` is expected to fail.

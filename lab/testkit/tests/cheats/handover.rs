@@ -1,6 +1,7 @@
 //! A leaver and one cheat of four try to carry on the old era, with a guardian that has missed the handover.
 
 use std::{
+    pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -87,8 +88,9 @@ fn the_mint_serves_while_a_removal_waits_for_the_reserve() {
     });
 }
 
+/// The two who are silent may have ended the era, with the leaver and a reserve that the rest cannot reach.
 #[test]
-fn members_pay_each_other_although_the_reserve_dies_just_as_a_newcomer_is_ready() {
+fn payments_wait_for_the_reserve_while_a_ready_newcomer_and_one_guardian_are_silent() {
     simulate_one_epoch(4, async |world| {
         let mut payer = member(world, &world.federation.clone()).await;
         payer.deposit().await;
@@ -98,12 +100,36 @@ fn members_pay_each_other_although_the_reserve_dies_just_as_a_newcomer_is_ready(
         world.setups[0].reserve.is_down.store(true, Relaxed);
         let notes = payer.notes.clone();
         payer.next_guardian = HONEST;
+        let mut payment = pin!(payer.spend(&notes));
+        select! {
+            _ = &mut payment => panic!("it is answered without the reserve"),
+            () = world.sleep(LONG) => {},
+        }
+        world.setups[0].reserve.is_down.store(false, Relaxed);
+        select! {
+            new_notes = payment => assert!(new_notes.is_some()),
+            () = world.sleep(LONG) => panic!("it is not answered"),
+        }
+    });
+}
+
+/// All three who stay are heard, and are a quorum of the next roster.
+#[test]
+fn members_pay_each_other_although_the_reserve_dies_just_as_a_newcomer_is_ready() {
+    simulate_one_epoch(4, async |world| {
+        let mut payer = member(world, &world.federation.clone()).await;
+        payer.deposit().await;
+        get_ready(world, [CHEAT, HONEST, LEAVER]).await;
+        world.setups[0].reserve.is_down.store(true, Relaxed);
+        let notes = payer.notes.clone();
+        payer.next_guardian = HONEST;
         let has_paid = select! {
             new_notes = payer.spend(&notes) => new_notes.is_some(),
             () = world.sleep(LONG) => false,
         };
+        assert!(has_paid || !is_handed_over(world).await);
         let status = world.status(HONEST);
-        harbormint_known_bug::fails(1241, "it waits for the reserve", || {
+        harbormint_known_bug::fails(1241, "the reserve", || {
             assert!(has_paid, "{}", status.readiness.explain(&status.phase));
         });
     });
