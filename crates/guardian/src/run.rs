@@ -181,7 +181,7 @@ pub async fn run_on<E: Runtime>(
     // Ordering.
     let kept = store::load(&context, &quarantine, &federation).await;
     if let Err(Error::ForeignFile(_)) = kept {
-        era_file.seek_later(&context, &federation, &reserve).await?;
+        era_file.seek_later(&context, &federation, (&reserve, &controls.eras)).await?;
     }
     let kept = kept?;
     kept.iter().for_each(|kept| files.expect_whole(&kept.checkpoint.manifest));

@@ -152,27 +152,31 @@ impl EraFile {
 
     /// For a folder with a checkpoint that no known roster has signed: it may have lost this file.
     ///
-    /// Ends with [`Error::Handover`] if the reserve shows a later era, and returns if it does not.
+    /// Ends with [`Error::Handover`] once the reserve or `page` shows a later era. It returns if the
+    /// reserve has none.
     pub async fn seek_later(
         &mut self,
         context: &impl Runtime,
         federation: &Federation,
-        reserve: &impl Board,
+        (reserve, page): (&impl Board, &watch::Sender<Eras>),
     ) -> Result<(), Error> {
-        let Ok(Minutes { eras, .. }) = ask_reserve(context, reserve.minutes()).await else {
-            tracing::warn!(
-                "only the reserve can say whether a later roster has signed a checkpoint"
-            );
-            return Ok(());
+        tracing::warn!("asking whether a later roster has signed a checkpoint in the data folder");
+        let eras = loop {
+            if let Ok(Minutes { eras, .. }) = ask_reserve(context, reserve.minutes()).await {
+                break eras;
+            }
+            let shown = page.borrow().clone();
+            if shown.extends(&self.eras, federation) {
+                break shown;
+            }
+            context.sleep(RESERVE_RETRY_INTERVAL).await;
         };
         let height = eras.kept_height(&self.eras).filter(|_| eras.extends(&self.eras, federation));
         let Some(height) = height else { return Ok(()) };
         // The folder has been in a later era, and may have voted there.
         let handover = Some(Handover { height, is_new_voter: false });
         self.register.set(context, Saved { eras, answered_height: 0, handover }).await?;
-        tracing::warn!(
-            "the data folder had lost its era, which the reserve has shown: starting again"
-        );
+        tracing::warn!("the data folder had lost its era, which others have shown: starting again");
         Err(Error::Handover)
     }
 

@@ -28,12 +28,5 @@ fn a_guardian_that_has_lost_its_era_file_starts_while_the_reserve_is_down() {
     let mut mint = lose_the_era_file(folder.path());
     mint.local.kill(Node::Reserve).unwrap();
     mint.start(&[2]);
-    harbormint_known_bug::fails(1010, "only the reserve can say", || {
-        let started = mint.local.wait_until_ready(node(2));
-        assert!(
-            started.is_ok(),
-            "{}",
-            fs::read_to_string(mint.local.layout().log(node(2))).unwrap()
-        );
-    });
+    mint.local.wait_until_ready(node(2)).unwrap();
 }
