@@ -1,11 +1,13 @@
-# Bug 1307: a guardian that joined later cannot move while the mint is closed
+# Bug 1307: a guardian that joined later could not move while the mint was closed
 
-**Open.** [A separate review](../review-by-a-newcomer.md) found it.
+**Mended.** [A separate review](../review-by-a-newcomer.md) found it.
 
-**How it shows.** While the mint is open, an amendment moves any guardian. While it is closed, operators use `setup move`, which says of a later guardian "no guardian is called …". A gateway that is given `--guardian` with the number of an added one does not start. If a quorum needs that guardian, the mint stays closed.
+**How it showed.** While the mint is open, an amendment moves any guardian. While it is closed, operators use `setup move`, which said of a later guardian "no guardian is called …". Guardians could be given its address with `--peers`, but a gateway that was given `--guardian` with its number did not start.
 
-**The cause.** Both look only in the federation file, which lists the founders.
+**The cause.** Both looked only in the federation file, which lists the founders.
 
-**The way round.** Give guardians host names, and move them in DNS.
+**The fix.** A gateway checks such a number against the amendments, which it asks for if its saved ones lack that guardian. So `--peers` and `--guardian` reopen the mint, which can then be amended. `setup move` says so.
 
-**The test.** harbormint: `a_guardian_that_was_added_can_be_given_another_address` is expected to fail for both commands. Its mint stays open, which changes neither answer.
+**What lost.** The file could list later guardians too. But wallets and servers of every release refuse a file with a new field, and invites pin its hash.
+
+**The test.** harbormint: `a_guardian_that_was_added_can_be_given_another_address`, in which every quorum needs that guardian.

@@ -8,7 +8,7 @@
 
 **The fix.** A guardian follows the chain in its newest checkpoint before it fetches what is damaged. It costs nothing.
 
-**What remains.** Later amendments are in blocks that it cannot apply yet. If those moved the reserve and every sound guardian, it needs `--reserve-url`, as in [443](bug-443-survivor-and-reserve-moved.md).
+Later amendments are in blocks that it cannot apply yet. If those moved the reserve and every sound guardian, one of those now tells it where to ask, as in [443](bug-443-survivor-and-reserve-moved.md).
 
 **The test.** federation: `guardians_with_a_damaged_segment_find_the_sound_one_by_their_own_amendments`.
-`so_do_those_whose_amendments_came_after_their_newest_checkpoint` is expected to fail, and then gives them `--reserve-url`.
+`so_do_those_whose_amendments_came_after_their_newest_checkpoint` has the later amendments.

@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use harbormint_protocol::{
-    Chain, Eras, Federation, Guardian, HeadReport, Invite, Link, Nonce, SeatingLoss, encode,
+    Chain, Eras, Federation, Guardian, HeadReport, Invite, Link, Nonce, SeatingLoss, Signpost,
+    encode,
 };
 use harbormint_transport::http::proxy::Proxy;
 use reqwest::StatusCode;
@@ -86,6 +87,16 @@ pub async fn remind_guardian(federation: &Federation, url: &str, proxy: &Proxy) 
         server.0.post(page).body(encode(&part)).send().await.ok()?;
     }
     Some(())
+}
+
+/// Tells all guardians where to ask for amendments, and waits for each for at most `patience`.
+pub async fn show_signpost(federation: &Federation, signpost: &Signpost, patience: Duration) {
+    let show = |site: Guardian| async move {
+        let http = Proxy::default().client_for(&site.url).timeout(patience).build().ok()?;
+        let page = format!("{}/signpost", site.url.trim_end_matches('/'));
+        http.post(page).body(encode(signpost)).send().await.ok()
+    };
+    join_all(federation.all_sites().into_iter().map(show)).await;
 }
 
 /// What the guardians say of their last amendment.

@@ -1,12 +1,15 @@
 //! Keeps up with the mint's amendments, which the gateway needs itself and passes on to wallets.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use harbormint_client::{
-    Error,
+    Config, Error,
     amendments::{follow_guardian, follow_guardians, follow_mint, remind_guardian},
 };
 use harbormint_protocol::Federation;
@@ -60,6 +63,19 @@ impl CatchUp {
             "this gateway does not know the keyset, and cannot ask enough guardians for new ones";
         (had_quorum || are_known()).then_some(()).ok_or_else(|| Error::Unknown(why.into()))
     }
+}
+
+/// Fails if an address is given for a guardian that the mint has never had. It may have been added since the file.
+pub async fn check_numbers(Config { federation, addresses, .. }: &Config) -> io::Result<()> {
+    let unknown = || {
+        let numbers = federation.under_each_roster().flat_map(|it| it.join_numbers());
+        let last = numbers.max();
+        addresses.keys().find(|it| Some(it.index()) > last)
+    };
+    if unknown().is_some() {
+        follow_mint(federation, None, CATCH_UP_TIMEOUT).await;
+    }
+    unknown().map_or(Ok(()), |it| Err(io::Error::other(format!("there is no guardian {it}"))))
 }
 
 /// Asks the guardians in turn, for ever. Those that an earlier run saw move are asked where they are now.

@@ -64,7 +64,7 @@ pub struct Config {
 /// Where one guardian is reached.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GuardianAddress {
-    /// Its place in the roster, from 0.
+    /// Its place in the federation file, from 0. Guardians that were added have the next numbers.
     pub guardian: GuardianId,
     /// `host:port`.
     pub address: String,

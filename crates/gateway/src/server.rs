@@ -50,12 +50,7 @@ pub fn serve_with(config: Config, extras: Extras) -> io::Result<()> {
         client.identity = Some(key.into());
     }
     client.workers = config.threads.map_or_else(thread::available_parallelism, Ok)?;
-    for known in config.guardians {
-        if federation.guardian(known.guardian).is_none() {
-            return Err(io::Error::other(format!("there is no guardian {}", known.guardian)));
-        }
-        client.addresses.insert(known.guardian, known.address);
-    }
+    client.addresses.extend(config.guardians.into_iter().map(|it| (it.guardian, it.address)));
 
     runtime::without_disk(network_threads(client.workers), |context| async move {
         run(context, config.http.open(config.listen)?, client, rate, receipt_file, extras).await
@@ -93,6 +88,7 @@ async fn run(
             }
         }
     }
+    amendments::check_numbers(&client).await?;
     tokio::spawn(amendments::keep_up(client.federation.clone()));
     tokio::spawn(harbormint_client::amendments::follow_resizing(client.clone()));
     client.hold = HOLD_FOR_GUARDIANS;

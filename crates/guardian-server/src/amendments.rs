@@ -8,16 +8,18 @@ use axum::{
     body::Bytes,
     extract::{DefaultBodyLimit, Path},
     http::StatusCode,
-    routing::get,
+    routing::{get, post},
 };
 use commonware_runtime::{Clock, Spawner};
-use harbormint_client::amendments::{CARRIED_HEADER, eras, follow_mint};
+use harbormint_client::amendments::{CARRIED_HEADER, eras, follow, follow_mint, show_signpost};
 use harbormint_protocol::{
-    Ballot, Federation, Petition, decode, encode, limits::AMENDMENT_BYTES_MAX, price,
+    Ballot, Federation, Petition, Signpost, decode, encode, limits::AMENDMENT_BYTES_MAX, price,
 };
 use harbormint_transport::{fair::Allowance, http::proxy::Proxy};
 
-use harbormint_guardian::{Controls, Monitor, Setup};
+use super::eras::SIGNATURE_BYTES;
+use harbormint_guardian::{Controls, Monitor, Phase, Setup};
+use tokio::time::timeout;
 
 /// Between the questions of a guardian that has not caught up.
 const ASKING_GAP: Duration = Duration::from_secs(2);
@@ -27,10 +29,26 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub(super) fn pages(federation: Arc<Federation>, controls: &Controls) -> Router {
     let monitor = controls.monitor();
     let eras = super::eras::page(federation.clone(), controls.eras.clone());
-    let shown = monitor.clone();
+    let (shown, known) = (monitor.clone(), federation.clone());
     let link = async move |Path(number): Path<u64>| {
         let missing = caught_up(&shown).err().unwrap_or(StatusCode::NOT_FOUND);
-        shown.amendments().chain.link(number).map(encode).ok_or(missing)
+        // What it has only heard of, a restart may have lost. But an empty guardian has nothing else to show.
+        let is_empty = shown.read(|it| it.height == 0 && it.phase != Phase::Starting);
+        let heard = || known.amendments().link(number).filter(|_| is_empty).map(encode);
+        shown.amendments().chain.link(number).map(encode).or_else(heard).ok_or(missing)
+    };
+    let (shown, known) = (monitor.clone(), federation.clone());
+    let signpost = async move |Extension((_, allowance)): Extension<(SocketAddr, Allowance)>,
+                               body: Bytes| {
+        caught_up(&shown).err().ok_or(StatusCode::CONFLICT)?;
+        let payment = allowance.pay(price::PAGE * (body.len() / SIGNATURE_BYTES) as u32).await;
+        let signpost = decode::<Signpost>(&body).map_err(|_| StatusCode::BAD_REQUEST)?;
+        let urls = signpost.urls(&known).ok_or(StatusCode::BAD_REQUEST)?;
+        drop(payment);
+        for url in urls {
+            _ = timeout(PATIENCE, follow(&known, url, &Proxy::default())).await;
+        }
+        Ok::<_, StatusCode>(())
     };
     let (shown, ballots) = (monitor.clone(), controls.clone());
     let list = async move || {
@@ -72,6 +90,7 @@ pub(super) fn pages(federation: Arc<Federation>, controls: &Controls) -> Router 
             "/replacement",
             get(replacement).post(petition).layer(DefaultBodyLimit::max(AMENDMENT_BYTES_MAX)),
         )
+        .route("/signpost", post(signpost).layer(DefaultBodyLimit::max(AMENDMENT_BYTES_MAX)))
         .route("/resharing", get(resharing))
         .route("/ballots", get(list).post(cast).layer(DefaultBodyLimit::max(AMENDMENT_BYTES_MAX)))
         .merge(eras)
@@ -89,10 +108,17 @@ pub(super) fn keep_up<R>(
     reserve_url: Option<String>,
 ) {
     let (federation, controls) = (setup.federation.clone(), setup.controls.clone());
+    let me = setup.keys.identity.public();
     context.spawn(async move |clock| {
         loop {
             clock.sleep(ASKING_GAP).await;
             let monitor = controls.monitor();
+            // The mint may be closed because the others cannot find this guardian, nor the reserve.
+            if monitor.read(|it| it.readiness.outage.is_some())
+                && let Some(signpost) = Signpost::to(&me, &monitor.amendments().chain, &federation)
+            {
+                show_signpost(&federation, &signpost, ASKING_GAP).await;
+            }
             if caught_up(monitor).is_err() {
                 follow_mint(&federation, reserve_url.as_deref(), PATIENCE).await;
                 find_era(&federation, &controls).await;

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use harbormint_guardian::era::MESSAGE_BYTES_MAX;
 
 /// A body has at most one signature for so many bytes.
-const SIGNATURE_BYTES: usize = 64;
+pub(super) const SIGNATURE_BYTES: usize = 64;
 
 pub(super) fn page(federation: Arc<Federation>, handed_in: watch::Sender<Eras>) -> Router {
     let known = handed_in.subscribe();

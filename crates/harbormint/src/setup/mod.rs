@@ -168,7 +168,12 @@ impl FederationFile {
     fn move_guardian(&self, name: &str, site: &Site) -> Result<()> {
         let old = self.read()?;
         let guardian = old.charter().guardians.iter().find(|guardian| guardian.name == name);
-        let guardian = guardian.with_context(|| format!("no guardian is called {name}"))?;
+        let guardian = guardian.with_context(|| {
+            format!(
+                "no guardian is called {name} in this file, which lists the founders. To move one \
+                 that joined later, give the guardians `--peers`, and the gateways `--guardian`"
+            )
+        })?;
         let moved = site.guardian(name, guardian.identity);
         let new = old.after_move(moved).expect("it is on the roster");
         files::write_json(&self.federation, &new)?;

@@ -267,19 +267,10 @@ fn so_do_those_whose_amendments_came_after_their_newest_checkpoint() {
         }
         wait_until(|| local.guardians().all(|it| has_sealed(local, it)));
         let moved = amend_last(local)[2];
-        let reserve = move_reserve(local);
+        move_reserve(local);
         let urls = (0..3).map(|it| local.url(guardian(it))).chain([format!("http://{moved}")]);
         urls.for_each(|url| wait_until(|| get(&format!("{url}/amendments/2")).is_some()));
         restart_without_a_segment(local);
-        tokio::time::sleep(std::time::Duration::from_secs(15)).await;
-        harbormint_known_bug::fails(683, "stays closed", || {
-            assert!(local.get(guardian(0), "/ready").is_ok(), "the mint stays closed");
-        });
-
-        for node in (0..3).map(guardian) {
-            set(local, node, "--reserve-url", &reserve);
-            local.restart(node).unwrap();
-        }
         local.wait_until_ready(guardian(0)).unwrap();
     });
 }
@@ -441,18 +432,17 @@ fn empty_guardians_deny_no_amendment_and_restart_from_a_survivor_that_has_moved(
 
 #[test]
 fn a_restart_finds_a_reserve_that_has_moved_as_the_survivor_has() {
-    harbormint_known_bug::fails(443, "nothing can be recovered without the reserve", || {
-        with_federation(4, async |local, _| {
-            let site = amend_last(local);
-            move_reserve(local);
-            wait_until(|| get(&format!("http://{}/amendments/2", site[2])).is_some());
-            restart_empty(local, 0..3);
+    with_federation(4, async |local, _| {
+        let site = amend_last(local);
+        move_reserve(local);
+        wait_until(|| get(&format!("http://{}/amendments/2", site[2])).is_some());
+        restart_empty(local, 0..3);
 
-            let (shell, keys) = (Shell::new(), local.layout().keys(guardian(3)));
-            let file = get(&format!("http://{}/federation", site[2])).unwrap();
-            fs::write(shell.path("present"), file).unwrap();
-            shell.succeed(&format!("recover --federation present --keys {}", keys.display()));
-        });
+        let (shell, keys) = (Shell::new(), local.layout().keys(guardian(3)));
+        let file = get(&format!("http://{}/federation", site[2])).unwrap();
+        fs::write(shell.path("present"), file).unwrap();
+        let look = format!("recover --federation present --keys {}", keys.display());
+        wait_until(|| shell.command(&look).output().unwrap().status.success());
     });
 }
 

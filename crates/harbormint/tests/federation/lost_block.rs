@@ -2,8 +2,8 @@
 
 use std::{fs, time::Instant};
 
-use harbormint_protocol::OwnedNote;
-use harbormint_testkit::local::Local;
+use harbormint_protocol::{Address, OwnedNote};
+use harbormint_testkit::local::{Local, Node};
 
 use crate::{
     audit::{audit, invite},
@@ -11,6 +11,7 @@ use crate::{
     gate::{reboot, secure, start, stop},
     harness::{Member, PATIENCE, payout, with_federation},
     restart::{recover, restart},
+    shell::Shell,
 };
 
 const BEFORE_THE_ERA: &str = "at which this era began";
@@ -78,5 +79,11 @@ fn a_restart_that_accepts_a_loss_reopens_backups_beside_a_sound_reserve() {
         assert_eq!(member.accepted(&request).await.receipt.fact.position.accepted_losses(), 1);
         // The note of 8 has been paid out, and is good again.
         audit(&invite(local), 1, "shortfall of 8.").await;
+
+        let (mint, data) =
+            (Address(member.federation.account()), local.layout().data(Node::Reserve));
+        let (data, url) = (data.display(), local.url(Node::Reserve));
+        Shell::new().succeed(&format!("reserve credit {mint} 8 --data {data} --url {url}"));
+        audit(&invite(local), 0, "fully backed").await;
     });
 }

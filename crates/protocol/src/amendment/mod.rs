@@ -12,6 +12,7 @@ mod head;
 mod line;
 mod petition;
 mod rotation;
+mod signpost;
 mod step;
 mod wording;
 
@@ -26,6 +27,7 @@ pub use petition::{Petition, Plea};
 pub use rotation::{
     Act, Dealing, DealingBody, Proposal, Resharing, RotationStep, RotationTerms, SealedShares,
 };
+pub use signpost::Signpost;
 pub use step::{AmendmentStep, Ballot, Endorsement, StagedVersion};
 
 use crate::{

@@ -1,5 +1,7 @@
 //! Only backups from before a restart or a change of guardians are left, and the reserve is sound.
 
+use harbormint_protocol::Address;
+
 use super::*;
 
 fn copy(from: &Path, to: &Path) {
@@ -50,7 +52,7 @@ fn reopen_the_founders_backups_after(era: usize, change: impl FnOnce(&mut Changi
     let founders = mint.roster.clone();
     bob.succeeds(&format!("receive {}", alice.token("send 1")));
     change(&mut mint);
-    alice.succeeds("balance");
+    alice.succeeds("redeem 7");
     carol.succeeds(&format!("receive {}", alice.token("send 1")));
     let revert = format!("revert {era} --to 0");
     mint.is_told(&revert, "so a later era can go on");
@@ -68,8 +70,6 @@ fn reopen_the_founders_backups_after(era: usize, change: impl FnOnce(&mut Changi
     assert_eq!(carol.exits(1, &format!("receive {spent} --timeout 600"))["error"]["code"], 201);
     carol.succeeds(&format!("receive {unspent}"));
     bob.succeeds("redeem 50");
-    let audit = || Command::new(PROGRAM).args(["audit", &mint.invite]).output().unwrap();
-    until(|| audit().status.success());
 
     // The mint can change its guardians again, and a guardian can replay all of that.
     mint.known.rely_on(&<_>::default());
@@ -78,6 +78,19 @@ fn reopen_the_founders_backups_after(era: usize, change: impl FnOnce(&mut Changi
     mint.start(&[0]);
     mint.wait_until_ready(&[0]);
     bob.succeeds("redeem 10");
+
+    // The guardians that were given up have paid Alice, whose notes are good again.
+    let audit = || {
+        let output = Command::new(PROGRAM).args(["audit", &mint.invite]).output().unwrap();
+        String::from_utf8(output.stdout).unwrap()
+    };
+    until(|| audit().contains("shortfall of 7."));
+    let mut credit = Command::new(PROGRAM);
+    credit.args(["reserve", "credit", &Address(mint.known.account()).to_string(), "7", "--url"]);
+    credit.arg(mint.local.url(Node::Reserve)).arg("--data");
+    assert!(credit.arg(mint.local.layout().data(Node::Reserve)).status().unwrap().success());
+    let said = audit();
+    assert!(said.contains("fully backed"), "{said}");
 }
 
 #[test]
