@@ -8,6 +8,7 @@ A lost redemption did the same, even once its shortfall was paid in.
 **The cause.** The audit took every payout that the ledger lacks for a forgery, which it never passes.
 
 **The fix.** A payout whose receipt is good, and is from before an accepted loss, counts only against the balance. So it takes from the fees first, as any loss does, and `amend` pays out no more than is left of them. A position shows how many losses came before it, so the audit needs nothing new for that.
+After [a reversion](bug-1451-backups-of-an-earlier-era.md) the amendments lack the roster that signed such a receipt, so the audit takes that from the reserve's eras.
 
 **What lost.** An entry that writes the payout off in the ledger would have changed its format, and would have served only for fees.
 

@@ -1,5 +1,7 @@
 //! What one movement of the reserve's journal means for the mint's account, once its signatures are checked.
 
+use std::iter::once;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{Acceptance, Amount, Digest, Federation, JournalHead, TransferId};
 use harbormint_reserve::Movement;
@@ -28,17 +30,18 @@ pub enum Inflow {
 
 impl Entry {
     /// Checks the `movement` that follows `head`, and says what is wrong with it if it is unsound.
+    ///
+    /// `reverted` are the rosters that operators have given up. Those have ordered true payouts too.
     pub fn of(
-        federation: &Federation,
+        (federation, reverted): (&Federation, &[Federation]),
         head: JournalHead,
         movement: &Movement,
     ) -> Result<Self, &'static str> {
         let (from, to, amount) = movement.flow().ok_or("a payout names no amount")?;
         let mint = Some(federation.account());
+        let mut rosters = once(federation).chain(reverted).flat_map(Federation::under_each_roster);
         let outflow = (from == mint).then(|| match movement {
-            Movement::Payout { receipt, .. }
-                if federation.under_each_roster().any(|it| receipt.verify(&it)) =>
-            {
+            Movement::Payout { receipt, .. } if rosters.any(|it| receipt.verify(&it)) => {
                 Outflow::Paid(receipt.fact, amount)
             }
             _ => Outflow::Unordered(amount),

@@ -212,7 +212,7 @@ mod fuzz {
         let audit = |(totals, movements): (Totals, Vec<Movement>)| {
             let mut journal = Journal::default();
             let enter = |movement| {
-                Entry::of(&federation, journal.chain.head(), movement)
+                Entry::of((&federation, &[]), journal.chain.head(), movement)
                     .and_then(|it| journal.enter(it))
             };
             if movements.iter().try_for_each(enter).is_ok() {

@@ -6,7 +6,7 @@ use futures::{StreamExt, stream};
 use harbormint_ledger::Credit;
 use harbormint_protocol::{Federation, Finding, ReserveCursor};
 use harbormint_reserve::{
-    Accounts, HttpReserve, Movement, Reserve, Subject, limits::PAGE_MOVEMENTS_MAX,
+    Accounts, Board, HttpReserve, Movement, Reserve, Subject, limits::PAGE_MOVEMENTS_MAX,
 };
 use tokio::time::{Instant, sleep};
 
@@ -24,6 +24,8 @@ pub struct Reader<'a> {
     /// The file to carry on from, until it is opened.
     state: Option<&'a Path>,
     saved: Option<Saved>,
+    /// See [`Entry::of`]. It is asked for once a payout does not verify without.
+    reverted: Option<Vec<Federation>>,
 }
 
 /// Every deposit into the mint's account, credited or not, in the order of their ids.
@@ -42,7 +44,7 @@ impl<'a> Reader<'a> {
         reserve: &'a HttpReserve,
         state: Option<&'a Path>,
     ) -> Self {
-        Self { federation, reserve, state, saved: None }
+        Self { federation, reserve, state, saved: None, reverted: None }
     }
 
     /// Reads on to the moment of a fresh balance, and holds that against the movements.
@@ -92,22 +94,35 @@ impl<'a> Reader<'a> {
                     return Err(journal.unsound("it ends too soon"));
                 }
                 let wanted = page.movements.len().min((end - journal.length) as usize);
-                self.enter(&page.movements[..wanted], journal)?;
+                self.enter(&page.movements[..wanted], journal).await?;
             }
         }
         Ok(())
     }
 
-    fn enter(&mut self, movements: &[Movement], journal: &mut Journal) -> Result<(), Error> {
+    async fn enter(&mut self, movements: &[Movement], journal: &mut Journal) -> Result<(), Error> {
         let (after, mut entries) = (journal.length, Vec::new());
         for movement in movements {
-            let entry = Entry::of(self.federation, journal.chain.head(), movement);
+            let (federation, head) = (self.federation, journal.chain.head());
+            let mut entry = Entry::of((federation, &[]), head, movement);
+            if entry.is_ok_and(|it| !it.is_in_order()) {
+                entry = Entry::of((federation, self.reverted().await?), head, movement);
+            }
             let entered = entry.and_then(|entry| journal.enter(entry).map(|()| entry));
             entries.push(entered.map_err(|flaw| journal.unsound(flaw))?);
         }
         let saved: io::Result<()> =
             self.saved.iter_mut().try_for_each(|it| it.add(after, &entries));
         saved.map_err(Error::State)
+    }
+
+    async fn reverted(&mut self) -> Result<&[Federation], Error> {
+        if self.reverted.is_none() {
+            let eras = insist(|| self.reserve.minutes()).await?.eras;
+            let is_valid = eras.verify(self.federation);
+            self.reverted = is_valid.then(|| eras.reverted_rosters(self.federation));
+        }
+        Ok(self.reverted.as_deref().unwrap_or_default())
     }
 }
 

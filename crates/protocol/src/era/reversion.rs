@@ -5,8 +5,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Era, Eras, Resolution, Restart};
-use crate::{Motion, Seating, hash};
+use super::{Era, Eras, Resolution, Restart, signers_after};
+use crate::{Federation, Motion, Seating, hash};
 
 /// Gives up all eras after an earlier one. The mint is then sealed, with that era's roster and ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -64,6 +64,18 @@ impl Eras {
             .flatten()
             .map(|it| it.restart.height)
             .min()
+    }
+
+    /// The last restart that operators have signed at `height` or above, if it stands.
+    pub fn last_restart_since(&self, height: u64) -> Option<&Restart> {
+        let last = self.standing().into_iter().rfind(|it| it.seating.is_none())?;
+        Some(last.restart).filter(|it| it.height >= height)
+    }
+
+    /// The mint with the roster that has signed each reversion. The eras must be verified.
+    pub fn reverted_rosters(&self, federation: &Federation) -> Vec<Federation> {
+        let reversions = self.motions().enumerate().filter(|it| matches!(it.1, Motion::Revert(_)));
+        reversions.map(|(place, _)| signers_after(&self.0[..place], federation)).collect()
     }
 
     /// Oldest first. Their heights never fall.

@@ -110,10 +110,9 @@ impl EraFile {
         if let Some(Handover { height, is_new_voter }) = handover {
             let checkpoint_height =
                 store::set_aside_void(context, quarantine, federation, &eras).await?;
-            let by_operators = eras.restarts().filter(|it| !eras.is_handed_over(it.previous));
             let end = if eras.is_reverted() {
                 EraEnd::Restart
-            } else if let Some(last) = by_operators.filter(|it| it.height >= height).last() {
+            } else if let Some(last) = eras.last_restart_since(height) {
                 let start = eras.start_at(last.height.saturating_add(1));
                 lost_history::end_halt_before(context, quarantine, start).await?;
                 EraEnd::Restart
