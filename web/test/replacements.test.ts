@@ -223,8 +223,8 @@ test("a mint update carries the handover, so that its reader keeps the seating",
   world.mint.restart("writesOff");
   const images = world.mint.eras;
   payee.network = without(/./);
-  world.mint.rotate();
-  world.mint.replace(3);
+  world.mint.announce();
+  world.mint.add();
   await world.run(payer.wallet.checkOvertaken());
   await payer.start();
   await payee.wallet.takeUpdate(payer.wallet.mintUpdate()!);
