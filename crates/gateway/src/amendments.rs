@@ -1,13 +1,16 @@
 //! Keeps up with the mint's amendments, which the gateway needs itself and passes on to wallets.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use harbormint_client::{
-    Error,
-    amendments::{follow_guardian, follow_guardians, follow_mint},
+    Config, Error,
+    amendments::{follow_guardian, follow_guardians, follow_mint, remind_guardian},
 };
 use harbormint_protocol::Federation;
 use harbormint_transport::http::proxy::Proxy;
@@ -62,6 +65,19 @@ impl CatchUp {
     }
 }
 
+/// Fails if an address is given for a guardian that the mint has never had. It may have been added since the file.
+pub async fn check_numbers(Config { federation, addresses, .. }: &Config) -> io::Result<()> {
+    let unknown = || {
+        let numbers = federation.under_each_roster().flat_map(|it| it.join_numbers());
+        let last = numbers.max();
+        addresses.keys().find(|it| Some(it.index()) > last)
+    };
+    if unknown().is_some() {
+        follow_mint(federation, None, CATCH_UP_TIMEOUT).await;
+    }
+    unknown().map_or(Ok(()), |it| Err(io::Error::other(format!("there is no guardian {it}"))))
+}
+
 /// Asks the guardians in turn, for ever. Those that an earlier run saw move are asked where they are now.
 pub async fn keep_up(federation: Arc<Federation>) {
     let (mut turns, heard) = (interval(AMENDMENTS_INTERVAL), Arc::new(AtomicBool::new(true)));
@@ -80,8 +96,10 @@ pub async fn keep_up(federation: Arc<Federation>) {
             (federation.clone(), heard.clone(), failures_in_a_row.clone());
         // A guardian that hangs must not hold up the news of a rotation from the next.
         tokio::spawn(async move {
-            let answer =
-                timeout(AMENDMENTS_INTERVAL * 5, follow_guardian(&federation, &url, &proxy)).await;
+            let (answer, _) = tokio::join!(
+                timeout(AMENDMENTS_INTERVAL * 5, follow_guardian(&federation, &url, &proxy)),
+                timeout(AMENDMENTS_INTERVAL * 5, remind_guardian(&federation, &url, &proxy))
+            );
             let has_answered = matches!(answer, Ok(Ok(())));
             failures.update(Relaxed, Relaxed, |count| if has_answered { 0 } else { count + 1 });
             // All guardians may have moved, or be in reach only at the addresses that it was given.

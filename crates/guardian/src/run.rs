@@ -181,14 +181,14 @@ pub async fn run_on<E: Runtime>(
     // Ordering.
     let kept = store::load(&context, &quarantine, &federation).await;
     if let Err(Error::ForeignFile(_)) = kept {
-        era_file.seek_later(&context, &federation, &reserve).await?;
+        era_file.seek_later(&context, &federation, (&reserve, &controls.eras)).await?;
     }
     let kept = kept?;
     kept.iter().for_each(|kept| files.expect_whole(&kept.checkpoint.manifest));
     let newest = kept.back().map(|newest| newest.checkpoint.frontier.clone());
     let config = ordering::Config {
         namespace: federation.id().0,
-        restart: eras.restarts().last().copied(),
+        restart: eras.beginning().copied(),
         signer: keys::signer(&keys.identity),
         roster: roster.clone(),
         former_rosters: Result::from_iter(
