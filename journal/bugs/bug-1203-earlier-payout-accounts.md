@@ -29,9 +29,13 @@ No derivation changes, so a hint that is missing costs no more than before. All 
 
 A redemption to the member's own account takes one more call, and a mirrored row at the reserve, which waits for no pin. The search derives one key for each payout account that holds money. The digests become public with the list.
 
+## Accounts that have no hint
+
+Release 0.5 left none, and neither does a device whose one call fails. So whenever a wallet has summed its accounts, it leaves a hint for each that holds money: the command line at each `account`, and the web wallet once after it is opened. That is one more call for each such account. `lab/blackbox/test_hints.py` and `web/test/hints.test.ts` show it.
+
 ## What is left
 
-There is no hint for a redemption by release 0.5 or at a reserve of 0.5, nor if the device was lost before it had heard from the reserve, or that one call failed. Those accounts come back into reach only if the guardians are started again.
+**Open:** there is no hint if the device was lost before it could leave one, and no other has since had the words while the mint ran. The account's key then follows from a digest that only the ledger has, so no wallet can tell it from a stranger's. Only the third option above would reach it. Those accounts come back into reach if the guardians are started again. No test shows this.
 
 ## The test
 

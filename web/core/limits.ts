@@ -71,7 +71,7 @@ export const RETRY_MS_MAX = 5000;
 export const TIMEOUT_MS = 30_000;
 /** A call that is made again later gets this much less patience. */
 export const SHORT_TIMEOUT_PARTS = 6;
-/** How long a payment waits for the restore notices, before it is made as if offline. */
+/** How long a payment waits for a mint that is out of reach, before it is made as if offline. */
 export const NOTICES_WAIT_MS = 5000;
 /** How often `resume` reads them, unless its page is hidden. */
 export const NOTICES_INTERVAL_MS = 15_000;

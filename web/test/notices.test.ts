@@ -160,9 +160,11 @@ for (const silent of [1, 3]) {
   });
 }
 
-test("a slow network does not hide from a payer that its token is worthless", async (t) => {
+test("a mint that comes back slowly does not hide from a payer that its token is worthless", async (t) => {
   const world = new Simulation(t);
   const phone = await overtaken(world);
+  phone.network = without(/./);
+  await world.run((await phone.start()).wallet.resume());
   phone.network = (call) =>
     new Promise((resolve) => setTimeout(resolve, NOTICES_WAIT_MS)).then(() =>
       without(/^second/)(call),

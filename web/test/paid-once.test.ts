@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { wordingOf } from "../app/outcomes.ts";
 import { verifyProof, worth } from "../core/index.ts";
-import { NOTICES_WAIT_MS } from "../core/limits.ts";
+import { TIMEOUT_MS } from "../core/limits.ts";
 import { decode } from "../core/protocol/borsh.ts";
 import { agreedRoot, ChequeText, RootText, tagSecretOf } from "../core/protocol/fixed-tags.ts";
 import { tokenId } from "../core/protocol/payments.ts";
@@ -49,7 +49,7 @@ for (const [kind, call] of [
     // A wallet that gets no answer from the mint makes a token.
     ada.network = without(kind === "token" ? /shop|notices/ : /shop/);
     const paying = ada.wallet.pay(request);
-    await world.pass(kind === "token" ? NOTICES_WAIT_MS + 1000 : 1000);
+    await world.pass(kind === "token" ? TIMEOUT_MS + 1000 : 1000);
     const [tab, payment] = [await ada.newTab(), (await ada.purse()).operations.at(-1)!];
     const back = call === "receive" ? tab.receive(payment.token!) : tab.takeBack(payment);
     assert.equal((await world.run(back)).progress, "done");

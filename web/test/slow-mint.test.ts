@@ -2,9 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { NOTICES_WAIT_MS } from "../core/limits.ts";
-import { fails } from "./known-bug.ts";
-import { Simulation, SOUND, without } from "./simulation.ts";
+import { NOTICES_WAIT_MS, TIMEOUT_MS } from "../core/limits.ts";
+import { Simulation, SOUND, without, type Device } from "./simulation.ts";
 
 test("a copy hands out no spent note while the mint is slow", async (t) => {
   const world = new Simulation(t);
@@ -18,6 +17,21 @@ test("a copy hands out no spent note while the mint is slow", async (t) => {
     await new Promise((resolve) => setTimeout(resolve, NOTICES_WAIT_MS + 1000));
     return SOUND(call);
   };
-  const isRefused = () => assert.rejects(world.run(copy.wallet.send(1000n)), { code: 712 });
-  await fails(1323, "Missing expected rejection", isRefused)(t);
+  await assert.rejects(world.run(copy.wallet.send(1000n)), { code: 712 });
+});
+
+test("a payment waits for a silent mint once, and not for gateways that cannot be reached", async (t) => {
+  const world = new Simulation(t);
+  const ada = await world.member(1000n);
+  const waitOf = async ({ wallet }: Device) => {
+    const began = Date.now();
+    assert((await world.run(wallet.send(1n))).isUnchecked);
+    return Date.now() - began;
+  };
+  ada.network = () => Promise.reject(new TypeError("no route"));
+  assert((await waitOf(await ada.start())) < NOTICES_WAIT_MS + 1000);
+  ada.network = without(/./);
+  assert((await waitOf(await ada.start())) >= TIMEOUT_MS);
+  await world.run(ada.wallet.resume());
+  assert((await waitOf(ada)) < NOTICES_WAIT_MS + 1000);
 });

@@ -3,7 +3,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { UpdateText } from "../core/protocol/text.ts";
-import { fails } from "./known-bug.ts";
 import { Simulation } from "./simulation.ts";
 
 test("a mint update fits what wallets read, and has the newest keys unless it is asked for others", async (t) => {
@@ -19,13 +18,17 @@ test("a mint update fits what wallets read, and has the newest keys unless it is
   assert.deepEqual([UpdateText.parse(oldest)[0], UpdateText.parse(newest).at(-1)], [first, last]);
 });
 
-test("the update that the screens give helps a payee who lacks more links than fit one text", async (t) => {
+test("the updates that the screens give help a payee who lacks more links than fit one text", async (t) => {
   const world = new Simulation(t);
   world.mint.rotate();
   const { wallet } = await world.member(100n);
   const { chain } = wallet.mint;
   chain.splice(1, 0, ...Array.from({ length: 60 }, () => chain[1]!));
-  const [given] = UpdateText.parse(wallet.mintUpdate()!);
-  const check = () => assert.deepEqual(given, chain[0]!.link, "it lacks the first link");
-  await fails(1132, "lacks the first link", check)(t);
+  const parts = wallet.mintUpdates();
+  assert(parts.length > 1 && parts.every((it) => it.length < 2 ** 20));
+  assert.deepEqual(
+    parts.flatMap((it) => UpdateText.parse(it)),
+    chain.map(({ link }) => link),
+  );
+  assert.equal(parts.at(-1), wallet.mintUpdate());
 });

@@ -230,17 +230,30 @@ function Payouts({ receipts }: Pick<Operation, "receipts">): VNode | null {
 
 /** It is long, so it is made only when it is asked for. */
 function MintUpdate({ wallet }: { wallet: Wallet }) {
-  const [text, setText] = useState<string>();
+  const [parts, setParts] = useState<string[]>([]);
+  const [back, setBack] = useState(0);
+  const text = parts.at(-1 - back);
   return (
     <details
       class="card"
-      onToggle={(event) => setText(event.currentTarget.open ? wallet.mintUpdate() : undefined)}
+      onToggle={(event) => setParts(event.currentTarget.open ? wallet.mintUpdates() : [])}
     >
       <summary>Mint update</summary>
       <p class="quiet">
         The mint has new keys. A payee who has been offline since then needs this before the
         payment. It holds no money, and is quicker to paste than to scan.
       </p>
+      {parts.length > 1 && (
+        <>
+          <p class="quiet">
+            This is part {parts.length - back} of {parts.length}. A payee who cannot take it needs
+            the parts before it first.
+          </p>
+          <button type="button" onClick={() => setBack((back + parts.length - 1) % parts.length)}>
+            {back === 0 ? "Show the first part" : "Show the next part"}
+          </button>
+        </>
+      )}
       {text && <Qr text={text} />}
       {text && <Copy label="Mint update" text={text} />}
     </details>

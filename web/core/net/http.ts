@@ -2,10 +2,11 @@
 
 import { concatBytes } from "@noble/hashes/utils.js";
 import { believe, Code, Delay, Problem, type DelayCode } from "../errors.ts";
-import { ANSWER_BYTES_MAX, RETRY_MS_MAX } from "../limits.ts";
+import { ANSWER_BYTES_MAX, NOTICES_WAIT_MS, RETRY_MS_MAX } from "../limits.ts";
 import type { Pace } from "./pace.ts";
 import { whyBlocked } from "./routes.ts";
 import { Turns, type Attempt } from "./turns.ts";
+import { sleep } from "./vanishing.ts";
 
 export interface Connection {
   fetch: typeof fetch;
@@ -69,11 +70,7 @@ async function askOnce<T>(
     [timer, owedMs] = [setTimeout(expire, owedMs), 0];
   };
   let timer = setTimeout(expire, connection.patienceMs);
-  const probe = (url: string) =>
-    fetchOnce(connection, url, { path: "/ready" }, false, signal).then(
-      () => true,
-      (error) => error instanceof Rejected,
-    );
+  const probe = (url: string) => isThere(connection, url, signal);
   const withinMs = Math.min(connection.allAskedWithinMs ?? Infinity, 0.8 * connection.patienceMs);
   const turns = new Turns(urls, withinMs, probe, signal);
   const delayed = new Map<string, DelayCode>();
@@ -131,6 +128,26 @@ async function askOnce<T>(
     ? "You are offline"
     : `The ${call.party ?? "mint"} is not answering`;
   throw new Problem(Code.noAnswer, `${cause}. No money has moved. Try again later.`);
+}
+
+/** Ends once none of the gateways can be reached, or with `over`. One that is only slow does not count. */
+export async function untilCutOff(
+  connection: Connection,
+  urls: string[],
+  over: AbortSignal,
+): Promise<void> {
+  while (!over.aborted) {
+    const answers = await Promise.all(urls.map((url) => isThere(connection, url, over)));
+    if (!answers.includes(true)) return;
+    await sleep(NOTICES_WAIT_MS, over);
+  }
+}
+
+function isThere(connection: Connection, url: string, signal: AbortSignal): Promise<boolean> {
+  return fetchOnce(connection, url, { path: "/ready" }, false, signal).then(
+    () => true,
+    (error) => error instanceof Rejected,
+  );
 }
 
 export const utf8 = (bytes: Uint8Array) => new TextDecoder().decode(bytes);

@@ -6,9 +6,17 @@ import { UpdateText } from "../protocol/text.ts";
 
 /** Those at one end of the links that fit. */
 export function updateText(links: Link[], end: "oldest" | "newest"): string {
+  return UpdateText.format(fitting(links, end));
+}
+
+/** All the links, oldest first. The last part is the fullest that has the newest. */
+export function updateParts(links: Link[]): Link[][] {
+  const last = fitting(links, "newest");
+  return last.length > 0 ? [...updateParts(links.slice(0, -last.length)), last] : [];
+}
+
+function fitting(links: Link[], end: "oldest" | "newest"): Link[] {
   let room = UPDATE_BYTES_MAX;
-  const fitting = (all: Link[]) => all.filter((it) => (room -= Link.write(it).length) >= 0);
-  return UpdateText.format(
-    end === "oldest" ? fitting(links) : fitting(links.toReversed()).reverse(),
-  );
+  const some = (all: Link[]) => all.filter((it) => (room -= Link.write(it).length) >= 0);
+  return end === "oldest" ? some(links) : some(links.toReversed()).reverse();
 }

@@ -39,12 +39,12 @@ import { catchUpWithCopy, counterOfCopy } from "./ownership/copies.ts";
 import { Shop, type Delivery } from "./network/delivery.ts";
 import { beginPayment } from "./operations/draft.ts";
 import { takeUpdate } from "./operations/amendments.ts";
-import { updateText } from "./updates.ts";
+import { updateParts, updateText } from "./updates.ts";
 import { isEmpty, join, type JoinOptions } from "./open.ts";
 import type { PaymentKind, Purpose } from "./operations/gather.ts";
 import { takeUpOffer, toRestore } from "./operations/offers.ts";
 import { started, takenBack, type Operation, type Started } from "./operation.ts";
-import { catchUpBriefly } from "./ownership/notices.ts";
+import { catchUpToPay } from "./ownership/notices.ts";
 import { nextNumber, operationAt, operationsBetween } from "./store/past.ts";
 import { pay, type Payment } from "./operations/make-change.ts";
 import { gather } from "./store/pile.ts";
@@ -58,7 +58,7 @@ import {
 } from "./operations/quotes.ts";
 import { quoteToken, type Quote } from "./operations/quotes.ts";
 import { beginRecovering, beginReturning, refuseKnown } from "./operations/receive.ts";
-import { findHintedAccounts } from "./operations/hints.ts";
+import { findHintedAccounts, renewHints } from "./operations/hints.ts";
 import { beginRestore, findAccounts } from "./operations/restore.ts";
 import { Runner } from "./operations/resume.ts";
 import { beginAnswer, beginLock, beginSend, carry, kindFor, purposeOf } from "./operations/send.ts";
@@ -221,7 +221,10 @@ export class Wallet {
     const { reserve } = this.#context;
     const read = async () => {
       await findHintedAccounts(this.#context);
-      return holdingsOf(this.#context, await this.#read());
+      const purse = await this.#read();
+      const holdings = await holdingsOf(this.#context, purse);
+      void renewHints(this.#context, purse, holdings);
+      return holdings;
     };
     // The accounts matter most while the mint is down, so it is asked for a new address only if this one fails.
     return read().catch(async (error: unknown) => {
@@ -371,7 +374,7 @@ export class Wallet {
    */
   async send(amount: bigint, signal?: AbortSignal, feeMax?: bigint): Promise<Started> {
     checkAmount("send", amount, this.mint);
-    const isOnline = await catchUpBriefly(this.#context);
+    const isOnline = await catchUpToPay(this.#context, this.#upkeep.isMintDown);
     return started(
       await beginSend(this.#context, this.#runner, { amount, isOnline, signal, feeMax }),
     );
@@ -405,8 +408,9 @@ export class Wallet {
     await this.#runner.sync();
     const opened = await openRequest(this.#context, request);
     checkAmount("send", opened.terms.amount, this.mint);
+    const how = { isLocked, isMintDown: this.#upkeep.isMintDown };
     const payment = await this.finish(
-      await beginAnswer(this.#context, this.#runner, opened, { signal, feeMax }, isLocked),
+      await beginAnswer(this.#context, this.#runner, opened, { signal, feeMax }, how),
     );
     if (payment.progress !== "failed") return payment;
     const first = await this.#look((it) => paymentFor(it, opened.terms)).catch(() => {});
@@ -502,6 +506,12 @@ export class Wallet {
     const { chain, hasRotated } = this.mint;
     const links = chain.slice(after).map(({ link }) => link);
     return hasRotated ? updateText(links, after === undefined ? "newest" : "oldest") : undefined;
+  }
+
+  /** Every link, in as many updates as that takes. A payee takes them in order, or only the last if it lacks little. */
+  mintUpdates(): string[] {
+    const parts = updateParts(this.mint.chain.map(({ link }) => link));
+    return this.mint.hasRotated ? parts.map((it) => updateText(it, "oldest")) : [];
   }
 
   /** Follows a payer's `mintUpdate`, with no network. `accept` does so with one in the token's text. */

@@ -119,8 +119,19 @@ impl Visit<'_> {
         });
         let finished = &mut self.news.finished;
         let notices = action.reads_notices().then(|| wallet.catch_up(network, finished));
-        let (_, notices) =
+        let (_, mut notices) =
             tokio::join!(OptionFuture::from(amendments), OptionFuture::from(notices));
+        // These would now hand out notes unasked, which a mint that is only slow may know to be spent.
+        if matches!(action, Action::Send { .. } | Action::Pay { .. })
+            && matches!(notices, Some(Err(Error::NoAnswer { .. })))
+            && timeout > patience
+        {
+            self.network.timeout = timeout;
+            tokio::select! {
+                read = self.wallet.catch_up(&self.network, &mut self.news.finished) => notices = Some(read),
+                () = self.network.until_cut_off() => {}
+            }
+        }
         // Notes that a signed restart has voided must not be shown or spent.
         let _ = self.wallet.keep_amendments();
         let mut silence = None;
@@ -428,6 +439,9 @@ impl Visit<'_> {
         let found = self.wallet.find_hinted_accounts(&self.network).await;
         let accounts = self.wallet.accounts()?;
         let held = async { found.and(Ok(self.network.reserve_balances(&accounts).await?)) }.await;
+        if let (Ok(held), false) = (&held, self.is_mint_silent) {
+            self.wallet.renew_hints(&self.network, held).await?;
+        }
         report::account(&self.wallet, &accounts, held, all)
     }
 

@@ -6,6 +6,7 @@ mod amendments;
 mod backups;
 mod connections;
 mod days;
+mod limits;
 mod mishaps;
 mod moves;
 mod payroll_gaps;
@@ -21,6 +22,7 @@ mod rotations;
 mod routes;
 mod shop_server;
 mod shops;
+mod slow_mint;
 mod terminals;
 mod tills;
 
@@ -127,7 +129,7 @@ fn a_member_pays_past_a_frozen_gateway_and_through_an_outage() {
 
     local.guardians().for_each(|guardian| local.pause(guardian).unwrap());
     assert_eq!(alice.exits(3, "redeem 50 --timeout 1")["error"]["code"], 722);
-    let token = alice.token("send 123");
+    let token = alice.exits(0, "send 123 --timeout 6")["token"].as_str().unwrap().to_owned();
     // That is the note which covers it.
     assert_eq!(alice.exits(3, "check --timeout 1")["balance"]["pending"], 64);
     let offline = bob.succeeds(&format!("receive --offline {token}"));

@@ -26,6 +26,7 @@ use std::{
 
 use futures::{
     StreamExt, TryStreamExt,
+    future::join_all,
     stream::{self, Buffered, Iter, TryCollect},
 };
 use harbormint_client::{Answer, Issued, Mint};
@@ -46,7 +47,10 @@ use tokio::{
 use self::{enrolment::Enrol, findings::Findings};
 use crate::{
     Error, Miss, Party, Routes,
-    limits::{ANSWER_FRESH_MS, BULK_TIMEOUT_MS, QUESTIONS_AT_ONCE_MAX, RETRY_DELAY_MS},
+    limits::{
+        ANSWER_FRESH_MS, BULK_TIMEOUT_MS, FIRST_QUESTIONS_TIMEOUT_MS, QUESTIONS_AT_ONCE_MAX,
+        RETRY_DELAY_MS,
+    },
 };
 
 /// A wallet's ways to the mint and the reserve. It needs a Tokio runtime.
@@ -107,6 +111,14 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     /// Takes no other route than those first ones, even for a payment.
     pub fn without_fallbacks(self) -> Self {
         self.for_questions()
+    }
+
+    /// Ends once no gateway can be reached. One that is only slow, or whose mint is, does not count.
+    pub async fn until_cut_off(&self) {
+        let gateways = &self.routes()[..self.question_routes];
+        while join_all(gateways.iter().map(Mint::is_there)).await.contains(&true) {
+            sleep(Duration::from_millis(FIRST_QUESTIONS_TIMEOUT_MS)).await;
+        }
     }
 
     /// What the reserve says that it charges the sender of each transfer.

@@ -1,8 +1,9 @@
 //! Finding payout accounts without the mint, by the [hints](Hint) that each redemption leaves at the reserve.
 
 use harbormint_client::Mint;
-use harbormint_protocol::Payout;
+use harbormint_protocol::{Amount, Payout};
 use harbormint_reserve::{Accounts, Hint, Reserve, wire::Signed};
+use tokio::time::timeout;
 
 use crate::{
     Destination, Error, Kind, Network, Operation, Wallet, operations::accounts::account_of,
@@ -26,6 +27,27 @@ impl Wallet {
             }
             next = page.next.filter(|it| *it > after);
         }
+        Ok(())
+    }
+
+    /// Leaves one for each payout account that holds money, as far as one timeout allows. Release 0.5 left
+    /// none, and a call may have failed.
+    ///
+    /// `held` is what the reserve has just said of all [`Self::accounts`], so it learns no new link.
+    pub async fn renew_hints(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        held: &[Amount],
+    ) -> Result<(), Error> {
+        let accounts = self.store.payout_accounts()?.into_iter().zip(held.iter().skip(1));
+        let leave = async {
+            for (inputs_digest, _) in accounts.filter(|(_, held)| **held > Amount::ZERO) {
+                let key = self.keys.payout(inputs_digest);
+                let hint = Hint { account: account_of(&key), inputs_digest };
+                network.leave_hint(&Signed::new(&key, hint)).await;
+            }
+        };
+        _ = timeout(network.timeout, leave).await;
         Ok(())
     }
 

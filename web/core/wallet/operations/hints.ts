@@ -4,7 +4,8 @@ import { ignoreSilence } from "../../errors.ts";
 import { publicKey } from "../../protocol/signing.ts";
 import type { Context } from "../context.ts";
 import type { Operation } from "../operation.ts";
-import { rememberAccounts } from "./accounts.ts";
+import type { Purse } from "../store/purse.ts";
+import { rememberAccounts, type Holding } from "./accounts.ts";
 
 /** The stores whose wallets have tried every hint since they were opened. */
 const searched = new WeakSet<object>();
@@ -18,6 +19,28 @@ export async function leaveHints(context: Context, receipts: Operation["receipts
       await reserve.impatient
         .leaveHint(secrets.payout(inputsDigest), inputsDigest)
         .catch(ignoreSilence);
+}
+
+/** The stores whose wallets have left their hints again since they were opened. */
+const renewed = new WeakSet<object>();
+
+/**
+ * Leaves one for each payout account that holds money. Release 0.5 left none, and a call may have failed.
+ * The reserve has just been asked for all the `holdings`, so it learns no new link.
+ */
+export async function renewHints(
+  { store, secrets, reserve }: Context,
+  { accounts }: Purse,
+  holdings: Holding[],
+): Promise<void> {
+  if (renewed.has(store)) return;
+  renewed.add(store);
+  try {
+    for (const { inputsDigest } of accounts.filter((_, i) => holdings[i + 1]!.amount > 0n))
+      await reserve.impatient.leaveHint(secrets.payout(inputsDigest), inputsDigest);
+  } catch {
+    renewed.delete(store);
+  }
 }
 
 /** Remembers the accounts that the reserve has hints of, if a restore is still waiting for the mint. */

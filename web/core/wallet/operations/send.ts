@@ -15,7 +15,7 @@ import { beginPayment } from "./draft.ts";
 import { placeOfPayment } from "./fixed-records.ts";
 import { isFresh, noneLeftForFee, type Purpose } from "./gather.ts";
 import type { Operation } from "../operation.ts";
-import { catchUpBriefly } from "../ownership/notices.ts";
+import { catchUpToPay } from "../ownership/notices.ts";
 import { nextNumber } from "../store/past.ts";
 import type { Pointer } from "./pointers.ts";
 import { pay, type Payment } from "./make-change.ts";
@@ -104,7 +104,7 @@ export async function beginAnswer(
   runner: Runner,
   request: PaymentRequest,
   limits: Pick<Payment, "signal" | "feeMax">,
-  isLocked: boolean | undefined,
+  { isLocked, isMintDown }: { isLocked?: boolean; isMintDown: boolean },
 ): Promise<Operation> {
   const { amount, payee } = request.terms;
   const { tag } = placeOfPayment(context.secrets, request.terms);
@@ -113,7 +113,11 @@ export async function beginAnswer(
   const list = async () => record && runner.update(await findPayment(context, request, record));
   // The ledger would refuse a second payment, but only after the fee for its pointer. A question about a
   // shop's tag would tie the member's network address to that order.
-  const isOnline = await catchUpBriefly(context, request.terms.deliverTo ? undefined : look);
+  const isOnline = await catchUpToPay(
+    context,
+    isMintDown,
+    request.terms.deliverTo ? undefined : look,
+  );
   await list();
   if (isOnline && !request.terms.deliverTo) await listEarlierLocks(context);
   const order = { amount, request, isOnline, ...limits };

@@ -3,6 +3,8 @@
 import { ignoreSilence } from "../../errors.ts";
 import { NEXT_GATEWAY_AFTER_MS, NOTICES_WAIT_MS, PAGE_NOTICES } from "../../limits.ts";
 import { Gateways } from "../../net/gateways.ts";
+import { untilCutOff } from "../../net/http.ts";
+import { sleep } from "../../net/vanishing.ts";
 import type { Hex } from "../../protocol/borsh.ts";
 import { dropAll, dropSpent, noteSpent } from "../operations/check.ts";
 import type { Context } from "../context.ts";
@@ -25,9 +27,13 @@ export async function catchUp(context: Context): Promise<void> {
   await checkOwnership(context);
 }
 
-/** Before a token is made. Returns whether the mint answered in time. If not, it goes on asking. */
-export async function catchUpBriefly(
+/**
+ * Before a token is made. Returns whether the mint has answered. A slow one may know the notes to be spent, so
+ * this gives up early only if no gateway can be reached, or the mint `isDown`. It then goes on asking.
+ */
+export async function catchUpToPay(
   context: Context,
+  isDown: boolean,
   alsoAsk?: (context: Context) => Promise<unknown>,
 ): Promise<boolean> {
   // The last gateway must have time to answer, whatever the others do.
@@ -38,11 +44,15 @@ export async function catchUpBriefly(
   const reading = Promise.all([readNotices(hasty), alsoAsk?.(hasty)]);
   const settling = succeeds(reading.then(() => checkOwnership(context)));
   const following = succeeds(follow(context));
-  let timer;
-  const late = new Promise<false>((end) => (timer = setTimeout(end, NOTICES_WAIT_MS, false)));
-  const isAnswered = await Promise.race([succeeds(reading), late]);
+  const over = new AbortController();
+  const late = sleep(NOTICES_WAIT_MS, over.signal);
+  const hopeless = late.then(async () => {
+    if (!isDown) await untilCutOff(connection, urls, over.signal);
+    return false;
+  });
+  const isAnswered = await Promise.race([succeeds(reading), hopeless]);
   if (isAnswered) await Promise.race([following, late]);
-  clearTimeout(timer);
+  over.abort();
   return isAnswered && settling;
 }
 
