@@ -182,6 +182,10 @@ async fn a_restore_finds_the_wages_of_every_series_although_most_were_never_orde
     office.read_notices(&network).await.unwrap();
     office.pay_many(&network, &wages[..360 - accepted]).await.unwrap();
     assert_eq!(office.holds().unclaimed.0 + found.holds().spendable.0, 360);
+
+    // The finished wages lie behind those gaps too.
+    let found = restored(&world, office.seed(), None).await.holds();
+    assert_eq!((found.unclaimed.0, found.spendable.0), (360 - accepted as u64, accepted as u64));
 }
 
 /// The backup names no payee of a finished wage, so a restore has only the memos in the ledger.
