@@ -1,6 +1,6 @@
 # Bug 1101: after a restore, a cancelled order takes money, and a removed code sells
 
-**Mended** for backups. A separate test of the shop found it. The order is paid once and the shop has the money, but its program may have released the goods.
+**Mended** for backups, and for images that the shop notices. A separate test of the shop found it. The order is paid once and the shop has the money, but its program may have released the goods.
 
 **The cause.** Only the books knew of a cancellation or a removal.
 
@@ -20,6 +20,13 @@ A separate test of this fix found four faults, which are mended. `lab/blackbox/t
 
 **What it costs.** One change for each such cancellation or removal, and one more read at a start. The books have two more tables, which release 0.5 leaves alone. The shop looks at one of them each second, since `key remove` is another process.
 
-**What is left.** An image brings back an order or a code that no backup had: `an_order_that_no_backup_has_stays_cancelled_on_an_image` is expected to fail. A mark is also missing if the books are lost while the shop is empty or the mint is down, or after a code's fourth removal since the last backup.
+**Images.** An image may have orders and codes that no backup had.
+
+- When the shop notices an image or a copy of its folder, such orders expire, unless the ledger has their payments. A customer who was about to pay is refused, and keeps the money. The test is `an_image_takes_no_payment_for_an_order_that_may_have_been_cancelled`.
+- A code's removal is now also filed if the code has sold, or the owner's key removes it. Each start asks about all codes, and a code's payment waits for that. The test is `a_removed_code_that_no_backup_has_stays_removed_on_an_image`.
+
+**The limit.** If nothing has reached the ledger since the image, its folder and the ledger are those of a shop that was only stopped, whose open orders must stay open. Only a mark for every cancellation would set the two apart, at the price above. An order lives 15 minutes by default. `a_cancelled_order_that_an_unnoticed_image_opens_again_is_paid_once_and_announced` asserts that the shop then has the money, and that its program hears of it.
+
+The same holds wherever no mark is filed: if the books are lost while the shop is empty or the mint is down, if a till's key removes a code that has never sold and that no backup has, and after that key's fourth removal of a code since the last backup. An image also takes down a payment for an open order while it waits for the mint.
 
 The test is `a_cancelled_order_and_a_removed_code_stay_so_after_a_restore`.

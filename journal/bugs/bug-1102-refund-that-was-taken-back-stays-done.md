@@ -1,7 +1,13 @@
 # Bug 1102: a refund that the owner has taken back stays `done`
 
-**Open.** A separate test of the shop found it. After `take-back` of a refund that nobody has claimed, the API still shows its dead token, and a new refund of that order gets error 755. The shop has the money, and can pay it as a payout.
+**Mended.** A separate test of the shop found it. After `take-back` of a refund that nobody has claimed, the API still showed its dead token, and a new refund of that order got error 755.
 
-The books write a transfer's ending once, and nothing holds them against the wallet afterwards. A fix would end such a refund at the next start, and close its key's next tag so that the ledger's list no longer counts it. None was tried.
+**The cause.** The books wrote a transfer's ending once, and nothing held them against the wallet afterwards.
 
-`an_order_whose_refund_was_taken_back_can_be_refunded_again` is expected to fail.
+**The fix.** At each start, and before each new refund of an order, the shop looks its refunds by token up in the wallet. One that has come back reads `taken_back`, has an event, and counts only with what its customer had spent. A wallet that was restored from its words first asks the ledger, before a new refund of that order.
+
+It is not `failed`, since a program makes a failed refund anew, and the owner may have paid that customer in another way. It needs no mark: a copy that has not heard of the return counts the refund in full, and so refunds too little.
+
+**What it costs.** The API has one more status and one more event. The books' format is the same: such a row is `done`, with less `paid` than its amount. After a restore from the words, the dead token shows until that order's next refund.
+
+The test is `an_order_whose_refund_was_taken_back_can_be_refunded_again_and_only_once`.

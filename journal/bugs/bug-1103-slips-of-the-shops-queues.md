@@ -11,4 +11,4 @@
 
 The tests are `a_refund_by_token_does_not_wait_out_each_payout_to_a_silent_reserve` and `two_shops_give_their_events_different_ids`. The second and the third have no test in the project yet.
 
-A customer's token that needs a new page can still wait up to 15 s for a payout whose reserve is silent. `test_a_token_does_not_wait_behind_a_payout_whose_reserve_is_silent` in `lab/blackbox/test_open_shop.py` is expected to fail.
+A customer's token that needed a new page also waited up to 15 s for a payout whose reserve was silent, since that payout held the wallet's turn to spend. The treasurer now gives the turn up a second after the mint has taken a payout. The test is `test_a_token_does_not_wait_behind_a_payout_whose_reserve_is_silent` in `lab/blackbox/test_shop.py`.

@@ -1,6 +1,6 @@
 # Bug 905: a shop calls an order paid, and lacks its money
 
-**Mended, but for [a payer with release 0.5 who never comes back](#what-is-left).** The probe's `shop_through_disasters` found it on `644b9cc1`, with seed 508413, in one of its three runs.
+**Mended,** with [two limits](#the-limits). The probe's `shop_through_disasters` found it on `644b9cc1`, with seed 508413, in one of its three runs.
 
 Two wallets raced to pay an order of 125. The shop was killed, and started on an image of its folder from before that order.
 In the end the shop's books called the order `paid`, and one payer held a proof. But the shop's words found 2,903, where its payers had proofs for 3,028.
@@ -38,15 +38,23 @@ Whenever the shop finds a record under an order's tag, it rebuilds the notes fro
 
 The tests are `a_cheque_that_a_lost_shop_has_only_cashed_is_swept_without_its_payer`, and `a cheque's memo gives its shop the root` for the web wallet. The cheque's format is the same, and it costs no request.
 
-## What is left
+## A cheque of release 0.5
 
-A cheque of release 0.5 has no such memo, and the shop still takes its record for a payment. If the shop is lost before the sweep and that payer never delivers again, the order reads `paid` without its money.
-`an order is paid only with its money, also by a cheque of release 0.5`, in `web/browser-test/old-cheques.test.ts`, is expected to fail. Today's wallet writes that cheque, with its memo under the payer's own pad.
+Such a cheque has no memo for the shop, and the ledger does not show whether it was swept. The shop took its record for a payment, so an order could read `paid` without its money.
+
+Now the shop files a mark after it has swept any cheque whose memo does not give its root, and only then calls the order paid. A shop that finds such a record with neither a mark nor a sweep in its wallet leaves the order unpaid. The payer's next delivery pays it, also after its expiry.
+The test is "an order is paid only with its money, also by a cheque of release 0.5", in `web/browser-test/old-cheques.test.ts`.
+
+Each such cheque costs the shop one change and one more round of the mint. The marks are filed one at a time, so a shop takes only a few of these cheques a second. That rate was not measured. Other cheques and tokens do not wait for them.
 
 | Option | Why not |
 |---|---|
 | Refusing such cheques | Wallets of 0.5 could pay no shop. |
-| Calling such an order unpaid | The ledger does not show whether it was swept, and nearly all were. |
+| Filing the mark after the answer | A restore could then undo an order that had been called paid. |
 | Filing the root as a mark before the cashing | Anybody could spend the shop's fees with spent cheques, and an empty shop has no note for it. |
 
-A printed code's order has a random id. If it is cashed after the backup and the shop is lost before the sweep, the shop has never called it `paid`, and cannot ask for it. Only its payer's second delivery brings that money.
+## The limits
+
+An order that release 0.5 has made may have been swept by that release, which filed no mark. Swept or not, the ledger and the words are the same, so its record still counts as its payment. Nearly all were swept, and a new shop can add to them only with the orders that were open at its upgrade.
+
+A printed code's order has a random id. If it is cashed after the backup and the shop is lost before the sweep, nothing in the books or the words leads to its tag, so that history and one with no such sale look the same. The shop has never called it `paid`, and its payer's wallet goes on delivering it. `a_restored_shop_owns_to_each_payment_takes_no_second_one_and_keeps_its_open_orders` shows that such a delivery brings the money.

@@ -11,7 +11,6 @@ import { test } from "node:test";
 import { MemoryStore, Wallet } from "../core/index.ts";
 import { ChequeText } from "../core/protocol/fixed-tags.ts";
 import { Secrets } from "../core/wallet/seed.ts";
-import { fails } from "../test/known-bug.ts";
 import { LocalFederation, TIMEOUT_MS, until } from "./federation.ts";
 
 test("an order is paid only with its money, also by a cheque of release 0.5", async (t) => {
@@ -41,6 +40,8 @@ test("an order is paid only with its money, also by a cheque of release 0.5", as
   let shop = await openShop(mint, invite);
   const { request } = await shop.call("v1/orders", { id: "beans", amount: 125 });
   await shop.kill();
+  // A copy's order stays open only if a backup has it.
+  await mint.run("shop", "--data=shop", "backup", "books");
   const [folder, image] = [join(mint.folder, "shop"), join(mint.folder, "image")];
   cpSync(folder, image, { recursive: true });
 
@@ -68,16 +69,21 @@ test("an order is paid only with its money, also by a cheque of release 0.5", as
   shop = await openShop(mint, invite);
   await shop.call("pay", { request, token }).catch(() => {});
   await until(() => isCashed);
-  rmSync(folder, { recursive: true });
-  cpSync(image, folder, { recursive: true });
-  await mint.wallet("shop/wallet", "restore");
-  shop = await openShop(mint, invite);
-  const { status } = await shop.call("v1/orders/beans");
-  const { spendable, pending } = await shop.call("v1/balance");
-  await fails(905, "it is paid, and the shop holds 0", () => {
-    const held = spendable + pending;
-    assert(status !== "paid" || held === 125, `it is ${status}, and the shop holds ${held}`);
-  })(t);
+  const putBack = async () => {
+    rmSync(folder, { recursive: true });
+    cpSync(image, folder, { recursive: true });
+    await mint.wallet("shop/wallet", "restore");
+    shop = await openShop(mint, invite);
+    const { status } = await shop.call("v1/orders/beans");
+    const { spendable, pending } = await shop.call("v1/balance");
+    return [status, spendable + pending];
+  };
+  assert.deepEqual(await putBack(), ["open", 0]);
+
+  // Once its payer is back it is paid, and stays so on the same image.
+  await until(async () => (await shop.call("pay", { request, token })).status === "paid");
+  await shop.kill();
+  assert.deepEqual(await putBack(), ["paid", 125]);
 });
 
 async function openShop(mint: LocalFederation, invite: string) {

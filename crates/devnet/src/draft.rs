@@ -94,17 +94,29 @@ impl<'a> Draft<'a> {
 }
 
 /// A cheque that hands in `token`, and locks `amount` to a shop in the keyset of its first note.
+///
+/// Its memo tells the shop nothing, as in release 0.5.
 pub fn cheque(token: &Token, payee: Payee, amount: Amount) -> Cheque {
+    cheque_with(token, payee, amount, (Root(rand::random()), Memo(rand::random())))
+}
+
+/// The same with this root and this memo.
+pub fn cheque_with(
+    token: &Token,
+    payee: Payee,
+    amount: Amount,
+    (root, memo): (Root, Memo),
+) -> Cheque {
     let mut notes = token.notes.clone();
     notes.sort_unstable_by_key(|owned| owned.note.serial);
     let signed = |id: [u8; 32]| notes.iter().map(|it| (it.note, it.key.sign(&id))).collect();
     let unsigned = Cheque {
         payee,
-        root: Root(rand::random()),
+        root,
         amount,
         keyset: notes[0].note.keyset,
         salt: Salt(rand::random()),
-        memo: Memo(rand::random()),
+        memo,
         notes: signed([0; 32]),
     };
     Cheque { notes: signed(unsigned.summary().id(payee.federation).0), ..unsigned }

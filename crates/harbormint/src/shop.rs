@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use harbormint_shop::{ApiKeys, Config, Role, back_up, serve, webhook_secret};
+use harbormint_shop::{ApiKeys, Config, Role, back_up, file_revocations, serve, webhook_secret};
 
 /// Take payments for a program or at a till, through a JSON API.
 #[derive(Args)]
@@ -60,8 +60,12 @@ impl Command {
             let folder = folder.display();
             eprintln!("This makes a new shop in {folder}. If yours is elsewhere, give --data.");
         }
+        let revokes = matches!(
+            self.task,
+            Some(Task::Key(KeyTask::Remove { .. }) | Task::WebhookSecret { rotate: true })
+        );
         match self.task {
-            None => serve(&folder, self.config)?,
+            None => return serve(&folder, self.config),
             Some(Task::WebhookSecret { rotate }) => {
                 println!("{}", webhook_secret(&folder, rotate)?)
             }
@@ -76,6 +80,12 @@ impl Command {
                     println!("{}  {name}", if role == Role::Till { "till " } else { "owner" });
                 }
             }
+        }
+        if revokes && let Err(why) = file_revocations(&folder, &self.config.gateway) {
+            eprintln!(
+                "That is done, but the mint's ledger does not have it yet: {why:#}. The shop files \
+                 it when it can. Until then, an old copy of this folder could undo it."
+            );
         }
         Ok(())
     }

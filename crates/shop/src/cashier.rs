@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use harbormint_protocol::Payee;
 use harbormint_wallet::{self as wallet, ShopRefusal};
 use tokio::{
     sync::Semaphore,
@@ -13,7 +14,10 @@ use tracing::warn;
 use crate::{
     delivery::Delivery,
     error::Error,
-    limits::{BATCH_SPACING, BATCH_TOKENS_MAX, BATCHES_AT_ONCE_MAX, MINT_TIMEOUT, UPKEEP_INTERVAL},
+    limits::{
+        BATCH_SPACING, BATCH_TOKENS_MAX, BATCHES_AT_ONCE_MAX, MINT_TIMEOUT, RETRY_DELAY,
+        UPKEEP_INTERVAL,
+    },
     orders, recall,
     shop::{Paid, Queue, Shop, Stage, insist},
 };
@@ -47,12 +51,15 @@ async fn take(shop: &Arc<Shop>, delivery: Arc<Delivery>) -> Result<Option<ShopRe
     let (payment, refusal) = match cashed {
         Ok(takings) => {
             let (token_id, operation) = (delivery.tender.token_id(), shop.sweep(takings).await);
+            if delivery.tender.hides_root() {
+                mark_swept(shop, &delivery.request.terms().payee).await?;
+            }
             let amount = Some(delivery.tender.amount());
             (Some(Paid { amount, token_id: Some(token_id), operation }), None)
         }
         Err(ShopRefusal::Late) => {
-            let payee = [delivery.request.terms().payee];
-            (insist(WAITING, || recall::find(shop, &payee)).await[0], Some(ShopRefusal::Late))
+            let asked = [shop.asked(delivery.request.terms())];
+            (insist(WAITING, || recall::find(shop, &asked)).await[0], Some(ShopRefusal::Late))
         }
         Err(refusal) => (None, Some(refusal)),
     };
@@ -61,6 +68,23 @@ async fn take(shop: &Arc<Shop>, delivery: Arc<Delivery>) -> Result<Option<ShopRe
         payment.map_or(Ok(()), |it| orders::record_payment(shop, books, &delivery.request, it))
     });
     recorded.await.map(|()| refusal)
+}
+
+/// Without that mark, a restored shop would not call the order paid.
+async fn mark_swept(shop: &Shop, payee: &Payee) -> Result<(), Error> {
+    use wallet::Error::{ChangeUnfinished, InsufficientFunds, NoAnswer};
+    // Refunds wait for the same turn in the wallet, and so behind one of these at most.
+    let _turn = shop.cashier.marking.lock().await;
+    while let Err(error) = shop.wallet.mark_swept(&shop.network(), payee).await {
+        warn!(%error, "the sweep of an old wallet's cheque is not in the ledger");
+        let may_pass =
+            matches!(error, NoAnswer { .. } | ChangeUnfinished { .. } | InsufficientFunds(_));
+        if !may_pass || shop.holds_nothing()? {
+            break;
+        }
+        sleep(RETRY_DELAY).await;
+    }
+    Ok(())
 }
 
 /// A payment is swept at once while the shop is quiet. Once it is busy, those that wait share a request.

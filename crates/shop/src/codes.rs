@@ -10,12 +10,13 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::{
+    api_keys::Role,
     books::{id_from, new_id, read, write},
     error::Error,
     limits::{CODES_MAX, ORDER_LIFE_S},
     orders::code_of,
     revocations,
-    shop::{Shop, Stage},
+    shop::Shop,
 };
 
 /// A printed code, as the API shows it.
@@ -62,10 +63,7 @@ pub fn create(shop: &Shop, books: &Connection, asked: NewCode) -> Result<Code, E
         return Err(Error::BadCall(format!("a shop has at most {CODES_MAX} codes: remove one")));
     }
     let query = "INSERT OR IGNORE INTO codes VALUES (?, ?, ?)";
-    // Books that have it may be about to hear of its removal.
-    if write(books, query, (&id, memo, amount.map(|it| it.0)))? > 0
-        || !shop.has_reached(Stage::Asking)
-    {
+    if write(books, query, (&id, memo, amount.map(|it| it.0)))? > 0 {
         revocations::grant(books, &revocations::of_code(&id))?;
     }
     get(shop, books, &id)
@@ -79,9 +77,15 @@ pub fn list(shop: &Shop, books: &Connection) -> Result<Vec<Code>, Error> {
     select(shop, books, "TRUE ORDER BY rowid", ())
 }
 
-pub fn remove(books: &Connection, id: &str) -> Result<(), Error> {
+pub fn remove(books: &Connection, id: &str, role: Role) -> Result<(), Error> {
     if write(books, "DELETE FROM codes WHERE id = ?", [id])? > 0 {
-        revocations::revoke(books, &revocations::of_code(id))?;
+        let subject = revocations::of_code(id);
+        let sales = "SELECT 1 FROM orders WHERE id > ?1 || '.' AND id < ?1 || '/'";
+        // An image may have any code. A till's key must not be able to spend money on marks for nothing.
+        if role == Role::Owner || books.prepare_cached(sales)?.exists([id])? {
+            revocations::allow(books, &subject, role == Role::Owner)?;
+        }
+        revocations::revoke(books, &subject)?;
     }
     Ok(())
 }

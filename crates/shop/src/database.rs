@@ -42,6 +42,14 @@ pub struct Database {
 impl Database {
     /// Makes the folder and the books if they are missing, for their owner's eyes only.
     pub fn open(folder: &Path) -> Result<Self> {
+        // The mint's servers read the same variable, and the reserve has a watermark of the same name.
+        for (file, server) in [("reserve.sqlite", "a reserve"), (".hold", "a guardian")] {
+            ensure!(
+                !folder.join(file).exists(),
+                "{} is the folder of {server}. Give the shop its own with --data, or unset HARBORMINT_DATA",
+                folder.display()
+            );
+        }
         let open = || {
             DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
             let _turn = take_turn(folder)?;
@@ -124,6 +132,10 @@ pub fn distrust(books: &Connection) -> rusqlite::Result<()> {
     // Later books may have removed that code. One that was made again after a removal stays.
     books
         .execute("UPDATE revocable SET due = NULL WHERE due = 'granted' AND NOT was_revoked", ())?;
+    // The cancellation of an order that no backup has leaves no mark. Such an order now expires, unless it is paid.
+    let query = "UPDATE orders SET expires = min(expires, unixepoch())
+        WHERE state IN ('open', 'pending') AND 'order ' || id NOT IN (SELECT subject FROM revocable)";
+    books.execute(query, ())?;
     skip_numbers(books)
 }
 

@@ -108,8 +108,9 @@ async fn settle(shop: Arc<Shop>, delivery: Arc<Delivery>) -> Result<Verdict, Err
     if !shop.has_reached(Stage::Asking) {
         // These books may be a backup from before its order was cancelled, or its code removed.
         let id = &delivery.request.terms().id;
-        let subject = orders::code_of(id).map_or(revocations::of_order(id), revocations::of_code);
-        if shop.books.run(move |books| revocations::is_in_backup(books, &subject)).await?
+        let (is_by_code, subject) = (orders::code_of(id).is_some(), revocations::of_order(id));
+        let is_in_backup = move |books: &Connection| revocations::is_in_backup(books, &subject);
+        if (is_by_code || shop.books.run(is_in_backup).await?)
             && shop.reach(Stage::Asking).await.is_err()
         {
             return Ok(Verdict::Pending);
@@ -128,9 +129,9 @@ async fn settle(shop: Arc<Shop>, delivery: Arc<Delivery>) -> Result<Verdict, Err
         let asked = async {
             let _turn = shop.look_ups.acquire().await;
             let by = shop.wallet.paid_by(&shop.network(), &delivery.tender).await?;
-            let payee = [delivery.request.terms().payee];
+            let order = [shop.asked(delivery.request.terms())];
             let paid =
-                if by == PaidBy::Another { recall::find(&shop, &payee).await?[0] } else { None };
+                if by == PaidBy::Another { recall::find(&shop, &order).await?[0] } else { None };
             Ok::<_, wallet::Error>((by, paid))
         };
         match timeout_at(deadline, asked).await {

@@ -18,6 +18,7 @@
 //! | payment or failure for each refund or payout | its `Idempotency-Key` | `treasurer.rs` |
 //! | list of each order's refunds | the order's id | `refunds.rs` |
 //! | list of cancellations or removals | the order's or the code's id | `revocations.rs` |
+//! | list of successors to a webhook secret | that secret | `secrets.rs` |
 
 mod api_keys;
 mod backup;
@@ -34,6 +35,7 @@ mod ledger;
 mod limits;
 mod metrics;
 mod orders;
+mod owner;
 mod page;
 mod recall;
 mod refunds;
@@ -41,6 +43,7 @@ mod revocable;
 mod revocations;
 mod routes;
 mod sales;
+mod secrets;
 mod server;
 mod shop;
 mod till;
@@ -51,5 +54,6 @@ mod webhooks;
 pub use api_keys::{ApiKeys, Role};
 pub use backup::back_up;
 pub use config::{Config, wallet_url};
+pub use owner::file_revocations;
+pub use secrets::webhook_secret;
 pub use server::serve;
-pub use webhooks::webhook_secret;

@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
-use harbormint_protocol::{Amount, Payee, PaymentRequest};
-use harbormint_wallet::{self as wallet, Kind, Progress};
+use harbormint_protocol::PaymentRequest;
+use harbormint_reserve::HttpReserve;
+use harbormint_wallet::{self as wallet, Kind, Network, Progress, Route, Sale, Wallet};
 use rusqlite::Connection;
 use tokio::{
     sync::{Semaphore, oneshot},
@@ -20,14 +21,16 @@ use crate::{
     error::Error,
     limits::{BATCH_TOKENS_MAX, PATIENCE, RECALLS_AT_ONCE_MAX},
     orders::{self, Order, Status},
-    revocations,
-    shop::{Paid, Questions, Shop, Stage, insist},
+    revocations, secrets,
+    shop::{Asked, Paid, Questions, Shop, Stage, insist},
 };
 
 /// Finds out whether the folder is an old image, finishes a restore of the wallet, and then records which of the `open` orders are paid.
 pub async fn catch_up(shop: &Arc<Shop>, open: Vec<PaymentRequest>) -> Result<(), Error> {
-    let has_missed_restore = shop.with_books(has_missed_restore).await?;
-    if insist("the shop is waiting for the mint", || is_image(shop, has_missed_restore)).await {
+    let has_missed_restore =
+        shop.with_books(|shop, books| has_missed_restore(&shop.wallet, books)).await?;
+    let ask = || async { is_image(&shop.wallet, &shop.network(), has_missed_restore).await };
+    if insist("the shop is waiting for the mint", ask).await {
         warn!(
             "this folder is an old image of a shop that has gone on. Its API keys are void, and its \
              wallet is now restored. See \"Backups\" in docs/shop.md"
@@ -37,11 +40,11 @@ pub async fn catch_up(shop: &Arc<Shop>, open: Vec<PaymentRequest>) -> Result<(),
         shop.wallet.begin_restore()?;
     }
     insist("the wallet's restore is waiting", || finish_restore(shop)).await;
-    revocations::recall(shop).await?;
+    tokio::try_join!(revocations::recall(shop), secrets::recall(shop))?;
     shop.stage.send_replace(Stage::Asking);
     for requests in open.chunks(BATCH_TOKENS_MAX) {
-        let payees = Vec::from_iter(requests.iter().map(|it| it.terms().payee));
-        let found = insist("open orders are waiting", || find(shop, &payees)).await;
+        let asked = Vec::from_iter(requests.iter().map(|it| shop.asked(it.terms())));
+        let found = insist("open orders are waiting", || find(shop, &asked)).await;
         let found = Vec::from_iter(requests.iter().cloned().zip(found));
         let recorded = shop.with_books(move |shop, books| {
             let mut paid = found.into_iter().filter_map(|(it, paid)| Some((it, paid?)));
@@ -84,7 +87,8 @@ pub async fn order(shop: &Arc<Shop>, id: &str) -> Result<Order, Error> {
             read().await
         }
         Err(Error::NotFound(_)) => {
-            let paid = payment(shop, shop.wallet.order_payee(id)).await?;
+            let paid =
+                payment(shop, Asked { payee: shop.wallet.order_payee(id), is_old: false }).await?;
             let Some(paid @ Paid { amount: Some(amount), .. }) = paid else { return read().await };
             let id = id.to_owned();
             shop.with_books(move |shop, books| orders::recover(shop, books, &id, amount, paid))
@@ -99,7 +103,7 @@ pub async fn order_to_refund(shop: &Arc<Shop>, id: &str) -> Result<(), Error> {
     let Order { status, request, .. } = order(shop, id).await?;
     if let (Status::Expired | Status::Cancelled, Ok(request)) =
         (status, request.parse::<PaymentRequest>())
-        && let Some(paid) = payment(shop, request.terms().payee).await?
+        && let Some(paid) = payment(shop, shop.asked(request.terms())).await?
     {
         return shop
             .with_books(move |shop, books| orders::record_payment(shop, books, &request, paid))
@@ -108,10 +112,10 @@ pub async fn order_to_refund(shop: &Arc<Shop>, id: &str) -> Result<(), Error> {
     (status == Status::Paid).then_some(()).ok_or(Error::OrderIs(status.name()))
 }
 
-/// What has paid the request with this address. Its money is swept when this returns.
-pub async fn payment(shop: &Shop, payee: Payee) -> Result<Option<Paid>, Error> {
+/// What has paid an order. Its money is swept when this returns.
+pub async fn payment(shop: &Shop, asked: Asked) -> Result<Option<Paid>, Error> {
     let (answer, answered) = oneshot::channel();
-    shop.cashier.questions.send((payee, answer)).or(Err(Error::Stopping))?;
+    shop.cashier.questions.send((asked, answer)).or(Err(Error::Stopping))?;
     timeout(PATIENCE, answered).await.ok().and_then(Result::ok).ok_or(Error::NotYetKnown)
 }
 
@@ -126,8 +130,8 @@ pub async fn answer(shop: Arc<Shop>, Questions(mut queue): Questions) -> Result<
         }
         batch.retain(|(_, answer)| !answer.is_closed());
         tokio::spawn(async move {
-            let (payees, answers): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-            let found = find(&shop, &payees).await.unwrap_or_default();
+            let (asked, answers): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+            let found = find(&shop, &asked).await.unwrap_or_default();
             answers.into_iter().zip(found).for_each(|(answer, paid)| _ = answer.send(paid));
             drop(slot);
         });
@@ -135,31 +139,38 @@ pub async fn answer(shop: Arc<Shop>, Questions(mut queue): Questions) -> Result<
 }
 
 /// An order is paid only once the shop has the money, so this sweeps what a lost copy has only cashed.
-pub async fn find(shop: &Shop, payees: &[Payee]) -> Result<Vec<Option<Paid>>, wallet::Error> {
-    let mut sales = shop.wallet.find_sales(&shop.network(), payees).await?;
+pub async fn find(shop: &Shop, asked: &[Asked]) -> Result<Vec<Option<Paid>>, wallet::Error> {
+    let payees = Vec::from_iter(asked.iter().map(|it| it.payee));
+    let mut sales = shop.wallet.find_sales(&shop.network(), &payees).await?;
     let takings = Vec::from_iter(sales.iter_mut().flatten().filter_map(|it| it.takings.take()));
     futures::future::join_all(takings.into_iter().map(|it| shop.sweep(it))).await;
-    let paid = |payee, amount: Option<Amount>| {
-        Ok(Paid { amount, token_id: None, operation: shop.wallet.sweep_of(payee)? })
+    let paid = |(asked, sale): (&Asked, Option<Sale>)| {
+        let Some(Sale { amount, may_be_unswept, .. }) = sale else { return Ok(None) };
+        let operation = shop.wallet.sweep_of(&asked.payee)?;
+        // Only its payer's next delivery can bring that money, and the order is paid then.
+        let may_lack = may_be_unswept && operation.is_none() && !asked.is_old;
+        Ok((!may_lack).then_some(Paid { amount, token_id: None, operation }))
     };
-    let each = payees.iter().zip(sales);
-    each.map(|(payee, sale)| sale.map(|it| paid(payee, it.amount)).transpose()).collect()
+    asked.iter().zip(sales).map(paid).collect()
 }
 
 /// An image has the anchors too, so only the ledger can tell. A wallet that is yet to search has no next tags.
-async fn is_image(shop: &Shop, has_missed_restore: bool) -> Result<bool, wallet::Error> {
-    let is_searching = shop.wallet.pending()?.iter().any(|it| it.kind == Kind::SEARCHING);
-    let (wallet, network) = (&shop.wallet, shop.network());
+pub async fn is_image(
+    wallet: &Wallet,
+    network: &Network<Route, HttpReserve>,
+    has_missed_restore: bool,
+) -> Result<bool, wallet::Error> {
+    let is_searching = wallet.pending()?.iter().any(|it| it.kind == Kind::SEARCHING);
     Ok(!is_searching
         && (has_missed_restore
-            || wallet.is_behind(&network).await?
-            || wallet.is_emptied_elsewhere(&network).await?))
+            || wallet.is_behind(network).await?
+            || wallet.is_emptied_elsewhere(network).await?))
 }
 
 /// Whether a wallet command has read of a restore elsewhere while the shop was stopped.
-fn has_missed_restore(shop: &Shop, books: &Connection) -> Result<bool, Error> {
+pub fn has_missed_restore(wallet: &Wallet, books: &Connection) -> Result<bool, Error> {
     let heard = read(books, "SELECT notice FROM restore_elsewhere", (), |row| row.get(0))?.pop();
-    Ok(shop.wallet.restore_elsewhere()?.is_some_and(|it| Some(Some(it.0)) != heard))
+    Ok(wallet.restore_elsewhere()?.is_some_and(|it| Some(Some(it.0)) != heard))
 }
 
 /// A shop that has heard of a restore and sold on is no image.

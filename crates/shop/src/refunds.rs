@@ -17,6 +17,9 @@ use crate::{
     shop::Shop,
 };
 
+/// Release 0.5 listed no refunds. A shop with its orders marks this key before it lists its first.
+const FIRST_LISTING: &str = "refunds are listed";
+
 /// What the ledger has of one order's refunds.
 #[derive(Default)]
 pub struct Listed {
@@ -57,14 +60,14 @@ impl Listed {
         if sale.status != Status::Paid {
             return Err(Error::OrderIs(sale.status.name()));
         }
-        let query =
-            "SELECT id, status = 'failed', iif(status = 'failed', paid, amount) FROM transfers
+        let query = "SELECT id, status = 'failed' OR status = 'done' AND paid < amount,
+                iif(status IN ('failed', 'done'), paid, amount) FROM transfers
             WHERE order_id = ?1 AND (status != 'pending'
                 OR number < coalesce((SELECT number FROM transfers WHERE id = ?2), 1 << 62))";
         let mut amounts = self.amounts.clone();
         for row in read(books, query, (order, id), |row| row.try_into())? {
-            let (other, has_failed, amount): (String, bool, u64) = row;
-            if has_failed || !amounts.contains_key(&other) {
+            let (other, is_cut_short, amount): (String, bool, u64) = row;
+            if is_cut_short || !amounts.contains_key(&other) {
                 amounts.insert(other, Amount(amount));
             }
         }
@@ -87,7 +90,11 @@ pub async fn list(shop: &Arc<Shop>, order: &str, refund: &Payment) -> Result<(),
         let left = shop.with_books(move |shop, books| listed.left(shop, books, &of, &id)).await?;
         if mark.amount > left {
             return Err(Error::RefundTooLarge(left));
-        } else if shop.wallet.add_mark(&shop.network(), (&key_of(order), count), &mark).await? {
+        }
+        if shop.with_books(is_from_0_5).await? {
+            shop.wallet.mark_once(&shop.network(), FIRST_LISTING, "from now on").await?;
+        }
+        if shop.wallet.add_mark(&shop.network(), (&key_of(order), count), &mark).await? {
             return Ok(());
         }
     }
@@ -100,11 +107,11 @@ pub async fn check_order(
     refund: &Payment,
     number: u64,
 ) -> Result<(), Error> {
-    let (wallet, of) = (&shop.wallet, order.to_owned());
+    let wallet = &shop.wallet;
     let is_own =
         !wallet.is_recalled(number)? && wallet.label(number)?.is_some_and(|it| it == refund.label);
     if !is_own
-        && shop.with_books(move |shop, books| are_all_listed(shop, books, &of)).await?
+        && must_be_listed(shop, order, &refund.label.key).await?
         && Listed::read(shop, order).await?.amount_of(&refund.label.key).is_none()
     {
         return Err(wallet::Error::KeyReused(refund.label.key.clone()).into());
@@ -112,10 +119,23 @@ pub async fn check_order(
     Ok(())
 }
 
-/// Whether each paid refund of `order` is sure to be listed. Release 0.5 listed none, and no id fixed its orders' tags.
-pub fn are_all_listed(shop: &Shop, books: &Connection, order: &str) -> Result<bool, Error> {
-    let request = orders::get(shop, books, order)?.request;
-    Ok(orders::payee_of(&request) == Some(shop.wallet.order_payee(order)))
+/// Whether the payment with this id, if it has refunded `order`, is sure to be listed there.
+pub async fn must_be_listed(shop: &Arc<Shop>, order: &str, id: &str) -> Result<bool, Error> {
+    let of = order.to_owned();
+    let request = shop.with_books(move |shop, books| orders::get(shop, books, &of)).await?.request;
+    Ok(is_fixed(shop, order, &request)
+        || shop.wallet.is_used_before(&shop.network(), FIRST_LISTING, id).await?)
+}
+
+fn is_from_0_5(shop: &Shop, books: &Connection) -> Result<bool, Error> {
+    let query = "SELECT id, request FROM orders ORDER BY number LIMIT 1";
+    let first: Vec<(String, String)> = read(books, query, (), |row| row.try_into())?;
+    Ok(first.iter().any(|(id, request)| !is_fixed(shop, id, request)))
+}
+
+/// No id fixed the tag of an order of release 0.5.
+fn is_fixed(shop: &Shop, order: &str, request: &str) -> bool {
+    orders::payee_of(request) == Some(shop.wallet.order_payee(order))
 }
 
 fn key_of(order: &str) -> String {

@@ -1,13 +1,15 @@
-//! What the shop has taken back stays so in older books: a cancelled order, a removed code or API key.
+//! What the shop has taken back stays so in older books: a cancelled order, a removed code or API key, and
+//! a replaced webhook secret.
 //!
 //! Each such *subject* has a list of marks in the ledger, and the last says whether it is revoked. A mark
-//! costs a fee and a request, so an order or a code gets one only if a backup could bring it back.
+//! costs a fee and a request, so an order gets one only if a backup could bring it back.
 //! A backup voids all keys anyway, so a key's mark is never read. It only gives an older image away.
 
 use std::sync::Arc;
 
 use harbormint_protocol::Amount;
-use harbormint_wallet::{self as wallet, KeyUse, Mark};
+use harbormint_reserve::HttpReserve;
+use harbormint_wallet::{self as wallet, KeyUse, Mark, Network, Route, Wallet};
 use rusqlite::Connection;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::warn;
@@ -15,7 +17,7 @@ use tracing::warn;
 use crate::{
     books::{id_from, read, write},
     error::Error,
-    limits::{BATCH_TOKENS_MAX, PATIENCE, RETRY_DELAY},
+    limits::{BATCH_TOKENS_MAX, PATIENCE, RETRY_DELAY, REVOCATIONS_MAX},
     revocable::LIVE,
     shop::{Shop, Stage, insist},
 };
@@ -34,6 +36,13 @@ pub fn is_in_backup(books: &Connection, subject: &str) -> Result<bool, Error> {
     Ok(books.prepare_cached("SELECT 1 FROM revocable WHERE subject = ?")?.exists([subject])?)
 }
 
+/// Lets the revocation of `subject` be filed, although no backup has it. Only the owner may do so `again`.
+pub fn allow(books: &Connection, subject: &str, again: bool) -> Result<(), Error> {
+    let query = "INSERT INTO revocable (subject, marks_left) VALUES (?1, ?2)
+        ON CONFLICT DO UPDATE SET marks_left = ?2 WHERE ?3 OR NOT was_revoked";
+    write(books, query, (subject, REVOCATIONS_MAX, again)).map(drop)
+}
+
 pub fn revoke(books: &Connection, subject: &str) -> Result<(), Error> {
     let query = "UPDATE revocable SET due = iif(marks_left > 0, 'revoked', NULL),
         marks_left = max(0, marks_left - 1) WHERE subject = ?";
@@ -43,6 +52,12 @@ pub fn revoke(books: &Connection, subject: &str) -> Result<(), Error> {
 pub fn revoke_key(books: &Connection) -> Result<(), Error> {
     let subject = format!("key {:032x}", rand::random::<u128>());
     write(books, "INSERT INTO revocable VALUES (?, 0, 'revoked', 0)", [subject]).map(drop)
+}
+
+/// Has `text` filed under the key of a secret that it replaces. Neither has a space.
+pub fn revoke_secret(books: &Connection, key: &str, text: &str) -> Result<(), Error> {
+    let subject = format!("secret {key} {text}");
+    write(books, "REPLACE INTO revocable VALUES (?, 0, 'revoked', 0)", [subject]).map(drop)
 }
 
 /// For a code, which may have been removed before under the same id.
@@ -80,24 +95,19 @@ pub async fn until_filed(shop: &Arc<Shop>, subject: String) -> Result<(), Error>
 pub async fn file(shop: Arc<Shop>) -> Result<(), Error> {
     shop.wait_for(Stage::Current).await;
     loop {
-        let query = "SELECT subject, due FROM revocable WHERE due IS NOT NULL";
-        let due = shop.books.run(|books| read(books, query, (), |row| row.try_into()));
-        let due: Vec<(String, String)> = due.await?;
-        for (subject, text) in due {
+        for (subject, text) in shop.books.run(due).await? {
             if shop.holds_nothing()? {
                 break;
             }
-            if let Err(error) = mark(&shop, &subject, &text).await {
+            let marked = mark(&shop.wallet, &shop.network(), &subject, &text).await;
+            if let Err(error) = marked.and_then(|()| shop.keep_amendments()) {
                 warn!(%error, subject, "a cancellation or a removal is not in the ledger yet");
                 sleep(RETRY_DELAY).await;
                 break;
             }
             let filed = shop.with_books(move |shop, books| {
                 shop.changes.announce(&subject);
-                let query =
-                    "UPDATE revocable SET due = nullif(due, ?2), was_revoked = ?2 = 'revoked'
-                    WHERE subject = ?1";
-                write(books, query, [&subject, &text]).and_then(|_| forget_if_idle(books, &subject))
+                note_filed(books, &subject, &text)
             });
             filed.await?;
         }
@@ -105,9 +115,24 @@ pub async fn file(shop: Arc<Shop>) -> Result<(), Error> {
     }
 }
 
+/// Each subject that needs a mark, and what that is to say. The oldest comes first.
+pub fn due(books: &Connection) -> Result<Vec<(String, String)>, Error> {
+    let query = "SELECT subject, due FROM revocable INDEXED BY due_marks WHERE due IS NOT NULL ORDER BY rowid";
+    read(books, query, (), |row| row.try_into())
+}
+
+pub fn note_filed(books: &Connection, subject: &str, text: &str) -> Result<(), Error> {
+    let query = "UPDATE revocable SET due = nullif(due, ?2), was_revoked = ?2 = 'revoked'
+        WHERE subject = ?1";
+    write(books, query, [subject, text]).and_then(|_| forget_if_idle(books, subject))
+}
+
 /// Cancels the orders and removes the codes that later books have.
 pub async fn recall(shop: &Arc<Shop>) -> Result<(), Error> {
-    let query = format!("SELECT subject FROM revocable WHERE due IS NULL AND subject IN ({LIVE})");
+    let query = format!(
+        "SELECT subject FROM revocable WHERE subject IN ({LIVE}) UNION SELECT 'code ' || id FROM codes
+        EXCEPT SELECT subject FROM revocable WHERE due IS NOT NULL"
+    );
     let live = shop.books.run(move |books| read(books, &query, (), |row| row.get(0)));
     let live: Vec<String> = live.await?;
     for subjects in live.chunks(BATCH_TOKENS_MAX) {
@@ -116,8 +141,8 @@ pub async fn recall(shop: &Arc<Shop>) -> Result<(), Error> {
         let ended = shop.books.run(move |books| {
             for subject in revoked {
                 // A code may have been made again meanwhile.
-                let query =
-                    "UPDATE revocable SET was_revoked = 1 WHERE subject = ? AND due IS NULL";
+                let query = "INSERT INTO revocable VALUES (?, 0, NULL, 1)
+                    ON CONFLICT DO UPDATE SET was_revoked = 1 WHERE due IS NULL";
                 let is_as_before = write(books, query, [&subject])? > 0;
                 let (query, id) = match subject.split_once(' ').filter(|_| is_as_before) {
                     Some(("code", id)) => ("DELETE FROM codes WHERE id = ?", id),
@@ -148,15 +173,27 @@ async fn revoked_among(shop: &Shop, subjects: &[String]) -> Result<Vec<String>, 
 }
 
 /// Sees to it that the ledger says `text` of `subject`.
-async fn mark(shop: &Shop, subject: &str, text: &str) -> Result<(), wallet::Error> {
-    let (key, mark) = (key_of(subject), Mark { amount: Amount::ZERO, text: text.into() });
+pub async fn mark(
+    wallet: &Wallet,
+    network: &Network<Route, HttpReserve>,
+    subject: &str,
+    text: &str,
+) -> Result<(), wallet::Error> {
+    let secret = subject.strip_prefix("secret ").and_then(|it| it.split_once(' '));
+    let (key, mark) = match secret {
+        Some((key, text)) => {
+            (key.into(), Mark { amount: Amount(wallet::now_s()), text: text.into() })
+        }
+        None => (key_of(subject), Mark { amount: Amount::ZERO, text: text.into() }),
+    };
     loop {
-        let network = shop.network();
-        let marks = shop.wallet.marks(&network, &key).await?;
-        if is_revoked(&marks) == (text == REVOKED)
-            || shop.wallet.add_mark(&network, (&key, marks.len() as u32), &mark).await?
-        {
-            return shop.keep_amendments();
+        let marks = wallet.marks(network, &key).await?;
+        let is_filed = match secret {
+            Some(_) => marks.iter().any(|it| it.text == mark.text),
+            None => is_revoked(&marks) == (text == REVOKED),
+        };
+        if is_filed || wallet.add_mark(network, (&key, marks.len() as u32), &mark).await? {
+            return Ok(());
         }
     }
 }

@@ -37,7 +37,7 @@ use crate::{
     page::Page,
     recall, revocations,
     sales::{self, Days, Sale},
-    shop::{Shop, Stage},
+    shop::{Asked, Shop, Stage},
     till,
     transfers::{self, Transfer},
 };
@@ -150,10 +150,10 @@ async fn authorize(
     Ok(response)
 }
 
-/// Whether a call moves or shows money, or undoes something. The books may answer others while the mint is down.
+/// Whether a call moves or shows money, makes a code or undoes something. The books may answer others while the mint is down.
 fn needs_sure_key(call: &Request, needed: Role) -> bool {
     match (call.uri().path(), needed) {
-        ("/v1/orders" | "/v1/codes", _) => false,
+        ("/v1/orders", _) => false,
         (_, Role::Owner) => true,
         (_, Role::Till) => call.method() == Method::POST,
     }
@@ -194,7 +194,7 @@ async fn create_order(
     let (payee, draft) =
         shop.books.run(move |books| Ok((draft.new_payee(books, &once)?, draft))).await?;
     let paid = match payee {
-        Some(payee) => recall::payment(&shop, payee).await?,
+        Some(payee) => recall::payment(&shop, Asked { payee, is_old: false }).await?,
         None => None,
     };
     let made = shop.with_books(move |shop, books| orders::create(shop, books, key, (draft, paid)));
@@ -274,9 +274,13 @@ async fn draw_code(shop: Shared, id: Path<String>) -> Result<Response, Error> {
     draw(read_code(shop, id).await?.0.link).await
 }
 
-async fn remove_code(State(shop): Shared, Path(id): Path<String>) -> Answer {
+async fn remove_code(
+    State(shop): Shared,
+    Extension(role): Extension<Role>,
+    Path(id): Path<String>,
+) -> Answer {
     let subject = revocations::of_code(&id);
-    shop.books.run(move |books| codes::remove(books, &id)).await?;
+    shop.books.run(move |books| codes::remove(books, &id, role)).await?;
     revocations::until_filed(&shop, subject).await.map(|()| Json(json!({})))
 }
 

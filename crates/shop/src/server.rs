@@ -31,7 +31,7 @@ use crate::{
     metrics::Metrics,
     orders, recall, revocations, routes,
     shop::{Cashier, Changes, Shop, Stage, Ways},
-    treasurer,
+    transfers, treasurer,
     webhooks::{self, Webhook},
 };
 
@@ -41,7 +41,8 @@ pub fn serve(folder: &Path, config: Config) -> Result<()> {
     let (mut books, proxy) = (Database::open(folder)?, Proxy::from_env()?);
     // The wallet would pass over a gateway that it cannot use, and call the guardians.
     config.gateway.iter().try_for_each(|url| check_gateway_via(url, &proxy))?;
-    let wallet = open_wallet(&folder.join("wallet"), &mut books, &config, &proxy)?;
+    let wallet_folder = folder.join("wallet");
+    let wallet = open_wallet(&wallet_folder, &mut books, &config, &proxy)?;
     let unit = wallet.federation().charter().unit.clone();
     let runtime = |threads| {
         let unit = unit.clone();
@@ -55,7 +56,12 @@ pub fn serve(folder: &Path, config: Config) -> Result<()> {
     // The wallet's calls wait for the disk and the curves, so they get threads of their own.
     // Each sweep may hold one, and the payments that are being cashed must not wait for that.
     let (for_calls, for_wallet) = (runtime(4)?, runtime(2 + BATCHES_AT_ONCE_MAX)?);
-    let stopped = for_calls.block_on(run(config, books, (wallet, &proxy), for_wallet.handle()));
+    let stopped = for_calls.block_on(run(
+        config,
+        books,
+        (wallet, &wallet_folder, &proxy),
+        for_wallet.handle(),
+    ));
     for_calls.shutdown_background();
     for_wallet.shutdown_background();
     stopped
@@ -64,7 +70,7 @@ pub fn serve(folder: &Path, config: Config) -> Result<()> {
 async fn run(
     config: Config,
     mut database: Database,
-    (wallet, proxy): (Wallet, &Proxy),
+    (wallet, wallet_folder, proxy): (Wallet, &Path, &Proxy),
     for_wallet: &Handle,
 ) -> Result<()> {
     let ways = Ways::new(&wallet, config.gateway.clone(), proxy.clone())?;
@@ -77,6 +83,7 @@ async fn run(
     let shop = Arc::new(Shop {
         books,
         wallet,
+        wallet_folder: wallet_folder.into(),
         ways,
         stage: watch::Sender::new(Stage::Restoring),
         cashier,
@@ -94,6 +101,7 @@ async fn run(
     });
     let (open, pending) = database.transact(|books| {
         catch_up_with_wallet(&shop, books)?;
+        transfers::note_returns(&shop, books, None)?;
         Ok((recall::open_orders(&shop, books)?, orders::pending(books)?))
     })?;
 

@@ -2,10 +2,11 @@
 
 use std::{
     hash::{BuildHasher, RandomState},
+    path::PathBuf,
     sync::Arc,
 };
 
-use harbormint_protocol::{Amount, Digest, Payee, PaymentRequest};
+use harbormint_protocol::{Amount, Digest, Payee, PaymentRequest, PaymentTerms};
 use harbormint_reserve::HttpReserve;
 use harbormint_transport::http::proxy::Proxy;
 use harbormint_wallet::{self as wallet, Network, Order, Route, Takings, Wallet};
@@ -27,6 +28,7 @@ use crate::{
 pub struct Shop {
     pub books: Books,
     pub wallet: Wallet,
+    pub wallet_folder: PathBuf,
     pub ways: Ways,
     pub stage: watch::Sender<Stage>,
     pub cashier: Cashier,
@@ -100,6 +102,7 @@ impl Ways {
 pub struct Cashier {
     pub threads: Handle,
     pub cashings: Semaphore,
+    pub marking: Mutex<()>,
     pub sweeps: mpsc::UnboundedSender<Sweep>,
     pub questions: mpsc::UnboundedSender<Question>,
 }
@@ -113,14 +116,26 @@ pub type Sweep = (Takings, oneshot::Sender<Option<u64>>);
 /// What is to be asked about orders that are new to the books. Each has a caller with a key, which bounds it.
 pub struct Questions(pub mpsc::UnboundedReceiver<Question>);
 
-pub type Question = (Payee, oneshot::Sender<Option<Paid>>);
+pub type Question = (Asked, oneshot::Sender<Option<Paid>>);
+
+/// An order that the ledger is asked about.
+#[derive(Clone, Copy)]
+pub struct Asked {
+    pub payee: Payee,
+    /// Release 0.5 has made it, and may have swept its payment without a mark.
+    pub is_old: bool,
+}
 
 impl Cashier {
     pub fn new(threads: Handle) -> (Self, Queue, Questions) {
         let ((sweeps, queue), (questions, asked)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let cashings = Semaphore::new(CASHINGS_AT_ONCE_MAX);
-        (Self { threads, cashings, sweeps, questions }, Queue(queue), Questions(asked))
+        (
+            Self { threads, cashings, marking: Mutex::default(), sweeps, questions },
+            Queue(queue),
+            Questions(asked),
+        )
     }
 }
 
@@ -183,6 +198,10 @@ impl Shop {
     /// A request whose payer posts the payment to this shop.
     pub fn request(&self, order: Order) -> Result<PaymentRequest, wallet::Error> {
         self.wallet.request_at(order, &format!("{}/pay", self.url))
+    }
+
+    pub fn asked(&self, PaymentTerms { id, payee, .. }: &PaymentTerms) -> Asked {
+        Asked { payee: *payee, is_old: *payee != self.wallet.order_payee(id) }
     }
 
     /// Opens a request or a token in the web wallet.

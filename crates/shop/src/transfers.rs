@@ -18,7 +18,7 @@ use crate::{
     idempotency::IdempotencyKey,
     limits::PATIENCE,
     recall,
-    refunds::{Listed, are_all_listed},
+    refunds::{Listed, must_be_listed},
     shop::Shop,
 };
 
@@ -73,6 +73,8 @@ pub enum Outcome {
 struct Past {
     used: KeyUse,
     refunds: Listed,
+    /// Its key has paid a refund of another order.
+    is_foreign: bool,
 }
 
 impl Transfer {
@@ -115,15 +117,19 @@ async fn past_of(shop: &Arc<Shop>, id: &str, order: Option<&str>) -> Result<Opti
     recall::order_to_refund(shop, order).await?;
     let (asker, ids, order) = (shop.clone(), [id.to_owned()], order.to_owned());
     let asked = shop.cashier.threads.spawn(timeout(PATIENCE, async move {
+        recall_returns(&asker, &order).await?;
         let network = asker.network();
         let list = || Listed::read(&asker, &order);
         let (mut uses, mut refunds) =
             tokio::try_join!(asker.wallet.uses_of(&network, &ids), list())?;
         // A copy may have listed and paid it between the two reads.
+        let mut is_foreign = false;
         if matches!(uses[0], KeyUse::Paid(_)) && refunds.amount_of(&ids[0]).is_none() {
             refunds = list().await?;
+            is_foreign = refunds.amount_of(&ids[0]).is_none()
+                && must_be_listed(&asker, &order, &ids[0]).await?;
         }
-        Ok::<_, wallet::Error>(Past { used: uses.remove(0), refunds })
+        Ok::<_, Error>(Past { used: uses.remove(0), refunds, is_foreign })
     }));
     Ok(asked.await.or(Err(Error::Stopping))?.ok().and_then(Result::ok))
 }
@@ -138,17 +144,13 @@ fn insert(
     // The books alone cannot refuse a call that a copy may have paid, nor tell what is left.
     let is_heard = past.is_some();
     let refusal = |why| if is_heard { why } else { Error::NotYetKnown };
-    let Past { used, refunds } =
-        past.unwrap_or(Past { used: KeyUse::Free, refunds: Listed::default() });
+    let Past { used, refunds, is_foreign } =
+        past.unwrap_or(Past { used: KeyUse::Free, refunds: Listed::default(), is_foreign: false });
     let (first, is_settled) = match (&used, refunds.amount_of(id)) {
         (KeyUse::Closed(mark), _) => (Some(mark.amount), true),
         (_, Some(listed)) => (Some(listed), true),
-        (KeyUse::Paid(amount), None) => match order {
-            Some(order) if are_all_listed(shop, books, order)? => {
-                return Err(Error::Reused("Idempotency-Key"));
-            }
-            _ => (Some(*amount), false),
-        },
+        _ if is_foreign => return Err(Error::Reused("Idempotency-Key")),
+        (KeyUse::Paid(amount), None) => (Some(*amount), false),
         (KeyUse::Free, None) => (None, false),
     };
     if first.zip(asked).is_some_and(|(first, asked)| first != asked) {
@@ -221,6 +223,9 @@ pub fn pending(books: &Connection) -> Result<Vec<Pending>, Error> {
 pub fn end(shop: &Shop, books: &Connection, id: &str, outcome: Outcome) -> Result<(), Error> {
     shop.changes.announce(id);
     let (status, paid, operation, token, error) = match outcome {
+        Outcome::Done(back, _) if back.is_taken_back() => {
+            ("done", back.lost, Some(back), None, None)
+        }
         Outcome::Done(done, token) => {
             ("done", done.amount, Some(done), token.map(|it| it.to_string()), None)
         }
@@ -246,10 +251,54 @@ pub fn end(shop: &Shop, books: &Connection, id: &str, outcome: Outcome) -> Resul
     // A token is money, and webhooks end up in logs.
     let ended = get(shop, books, id)?.ok_or(Error::NotFound("transfer"))?;
     let kind = if ended.order.is_some() { "refund" } else { "payout" };
+    let event = format!("{kind}.{}", ended.status);
     let data = json!({ kind: Transfer { token: None, link: None, ..ended } });
     // Another shop may have the same key, and the same receiver.
     let about = format!("{id} {}", shop.wallet.address());
-    events::add(shop, books, (&format!("{kind}.{status}"), &about), &data)
+    events::add(shop, books, (&event, &about), &data)
+}
+
+/// Ends those refunds of `order`, or of any, whose tokens the owner has taken back while the shop was stopped.
+///
+/// Returns the ids of those that the wallet has no word of, since it was restored from its words.
+pub fn note_returns(
+    shop: &Shop,
+    books: &Connection,
+    order: Option<&str>,
+) -> Result<Vec<String>, Error> {
+    let query = format!(
+        "SELECT id FROM transfers WHERE order_id {} ? AND status = 'done' AND paid = amount
+            AND recipient IS NULL",
+        if order.is_some() { "=" } else { "IS NOT" }
+    );
+    let mut unknown = Vec::new();
+    for id in read(books, &query, [order], |row| row.get::<_, String>(0))? {
+        match shop.wallet.last_under(&id)? {
+            Some(it) if it.is_taken_back() => end(shop, books, &id, Outcome::Done(it, None))?,
+            Some(_) => {}
+            None => unknown.push(id),
+        }
+    }
+    Ok(unknown)
+}
+
+/// The same for one order, with what the ledger says of the others.
+async fn recall_returns(shop: &Arc<Shop>, order: &str) -> Result<(), Error> {
+    let note = || {
+        let order = order.to_owned();
+        shop.with_books(move |shop, books| note_returns(shop, books, Some(&order)))
+    };
+    let unknown = note().await?.into_iter();
+    let labels = Vec::from_iter(unknown.map(|key| Label { key, memo: refund_memo(order) }));
+    if !labels.is_empty() {
+        shop.wallet.recall_payments(&shop.network(), &Vec::from_iter(&labels)).await?;
+        note().await?;
+    }
+    Ok(())
+}
+
+fn refund_memo(order: &str) -> String {
+    format!("Refund of {order}")
 }
 
 fn payment(
@@ -259,7 +308,7 @@ fn payment(
     to: Option<&str>,
 ) -> Result<Payment, Error> {
     let (usual, memo) = match order {
-        Some(order) => (Recipient::Bearer, format!("Refund of {order}")),
+        Some(order) => (Recipient::Bearer, refund_memo(order)),
         None => (Recipient::Reserve(Destination::Own), "Payout".into()),
     };
     let to = to.map_or(Ok(usual), str::parse)?;
@@ -272,13 +321,17 @@ fn select(
     which: &str,
     values: impl Params,
 ) -> Result<Vec<Transfer>, Error> {
-    read(books, &format!("SELECT * FROM transfers WHERE {which}"), values, |row| {
+    let query = format!(
+        "SELECT *, iif(status = 'done' AND paid < amount, 'taken_back', status) AS shown
+        FROM transfers WHERE {which}"
+    );
+    read(books, &query, values, |row| {
         let (token, error): (Option<String>, Option<String>) =
             (row.get("token")?, row.get("error")?);
         Ok(Transfer {
             id: row.get("id")?,
             number: row.get("number")?,
-            status: row.get("status")?,
+            status: row.get("shown")?,
             order: row.get("order_id")?,
             amount: Amount(row.get("amount")?),
             to: row.get("recipient")?,

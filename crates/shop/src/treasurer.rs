@@ -219,7 +219,14 @@ async fn pay(
             Some(first) => refunds::check_order(shop, order, payment, first.number).await?,
         }
     }
-    Ok(wallet.pay_at_most_once(&network, payment).await?)
+    // That call has the wallet's turn to spend, which customers' tokens need too. The reserve's part needs none.
+    tokio::select! {
+        biased;
+        () = until_at_reserve(wallet, payment) => {}
+        progress = wallet.pay_at_most_once(&network, payment) => return Ok(progress?),
+    }
+    let begun = wallet.paid_before(payment)?.ok_or(Error::NotFound("payment"))?;
+    Ok(wallet.carry_through(&network, begun.number).await?)
 }
 
 /// Whether another try would end the same way. Any trouble that is not named here is taken to pass.

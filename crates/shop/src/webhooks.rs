@@ -3,7 +3,7 @@
 //! The headers and the signature are those of Standard Webhooks (<https://www.standardwebhooks.com>),
 //! so its libraries can check them.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use harbormint_wallet::now_s;
@@ -13,7 +13,6 @@ use reqwest::{
     Client, StatusCode, Url,
     header::{CONTENT_TYPE, HeaderMap, RETRY_AFTER},
 };
-use rusqlite::Connection;
 use serde_json::json;
 use sha2::Sha256;
 use tokio::{
@@ -23,11 +22,10 @@ use tokio::{
 use tracing::warn;
 
 use crate::{
-    books::{read, write},
-    database::Database,
     error::Error,
     events::{self, Event},
-    limits::{OLD_SECRET_LIFE_S, WEBHOOK_AGE_S_MAX, WEBHOOK_PAUSE_S_MAX, WEBHOOKS_AT_ONCE_MAX},
+    limits::{WEBHOOK_AGE_S_MAX, WEBHOOK_PAUSE_S_MAX, WEBHOOKS_AT_ONCE_MAX},
+    secrets,
     shop::Shop,
 };
 
@@ -35,20 +33,6 @@ use crate::{
 pub struct Webhook {
     pub http: Client,
     pub url: Url,
-}
-
-/// What the receiver needs to check the webhooks of the shop in `folder`.
-///
-/// If it is to `rotate`, that is a new secret, and the old one signs too for a day.
-pub fn webhook_secret(folder: &Path, rotate: bool) -> anyhow::Result<String> {
-    Database::open(folder)?.transact(|books| {
-        if rotate {
-            let query =
-                "UPDATE shop SET old_webhook_secret = webhook_secret, webhook_secret = ?, rotated = ?";
-            write(books, query, (rand::random::<[u8; 32]>(), now_s()))?;
-        }
-        Ok(format!("whsec_{}", BASE64_STANDARD.encode(&secrets(books)?[0])))
-    })
 }
 
 pub async fn post_events(shop: Arc<Shop>, webhook: Arc<Webhook>) -> Result<(), Error> {
@@ -63,7 +47,7 @@ pub async fn post_events(shop: Arc<Shop>, webhook: Arc<Webhook>) -> Result<(), E
         let due = shop.books.run(move |books| {
             let (due, later) = (events::due(books, room)?, Some(now_s() + WEBHOOK_PAUSE_S_MAX));
             due.iter().try_for_each(|event| events::schedule(books, event, later))?;
-            Ok((due, secrets(books)?))
+            Ok((due, secrets::in_use(books)?))
         });
         let (due, secrets) = due.await?;
         for event in due {
@@ -80,13 +64,6 @@ pub async fn post_events(shop: Arc<Shop>, webhook: Arc<Webhook>) -> Result<(), E
             sleep_until(asked).await;
         }
     }
-}
-
-/// The newest comes first.
-fn secrets(books: &Connection) -> Result<Vec<Vec<u8>>, Error> {
-    let query = "SELECT webhook_secret FROM shop
-        UNION ALL SELECT old_webhook_secret FROM shop WHERE rotated + ? > ?";
-    read(books, query, (OLD_SECRET_LIFE_S, now_s()), |row| row.get(0))
 }
 
 /// Returns the time until which the receiver has asked to be left alone.

@@ -33,6 +33,7 @@ pub struct Tender {
     form: Form,
     amount: Amount,
     token_id: Digest,
+    hides_root: bool,
 }
 
 enum Form {
@@ -55,6 +56,11 @@ impl Tender {
     /// What it pays the shop.
     pub fn amount(&self) -> Amount {
         self.amount
+    }
+
+    /// Whether it is a cheque whose memo does not give the shop its root, as those of release 0.5 are.
+    pub fn hides_root(&self) -> bool {
+        self.hides_root
     }
 
     /// What the shop signs for.
@@ -177,7 +183,14 @@ impl Wallet {
         }
         verify_all(&self.federation, [request.clone().into()], &mut rand::rng()).remove(0)?;
         let (amount, token_id) = (cheque.amount, cheque.token_id());
-        Ok(Tender { payee, form: Form::Cheque(cheque.into(), request), amount, token_id })
+        let hides_root = self.root_in(&payee, cheque.memo).is_none_or(|it| it.0 != cheque.root.0);
+        Ok(Tender {
+            payee,
+            form: Form::Cheque(cheque.into(), request),
+            amount,
+            token_id,
+            hides_root,
+        })
     }
 
     fn read_token(&self, payee: Payee, mut token: Token) -> Result<Tender, Error> {
@@ -187,7 +200,13 @@ impl Wallet {
         token.notes.sort_unstable_by_key(|owned| owned.note.serial);
         let amount = GenuineToken::verify(&self.federation, token.clone())?.amount();
         check_amount(amount)?;
-        Ok(Tender { payee, amount, token_id: token.id(), form: Form::Token(token) })
+        Ok(Tender {
+            payee,
+            amount,
+            token_id: token.id(),
+            form: Form::Token(token),
+            hides_root: false,
+        })
     }
 
     /// Reissues a token by a request with two tags: that of its payment request, and one that a restore finds.

@@ -100,10 +100,7 @@ impl Wallet {
         payment: &Payment,
     ) -> Result<Progress, Error> {
         let _turn = self.spending.lock().await;
-        let is_final = |it: &Operation| {
-            payer == Payer::Server
-                && matches!(it.status, Status::Returned(_) | Status::ReturnedElsewhere)
-        };
+        let is_final = |it: &Operation| payer == Payer::Server && it.is_taken_back();
         let is_decided = |it: Operation| !matches!(it.status, Status::Returning(_));
         loop {
             if let Some(unconfirmed) = self.recall_payment(network, payment).await? {
@@ -281,6 +278,11 @@ impl Wallet {
         Ok(payments)
     }
 
+    /// The newest operation with this key, whether it stands or not.
+    pub fn last_under(&self, key: &str) -> Result<Option<Operation>, Error> {
+        Ok(self.store.labelled(key)?)
+    }
+
     /// The label of the payment with this number, if it has one.
     pub fn label(&self, number: u64) -> Result<Option<Label>, Error> {
         Ok(self.store.label(number)?)
@@ -365,6 +367,11 @@ impl Operation {
             Kind::Redeem(to, _) => Some(Recipient::Reserve(to)),
             _ => None,
         }
+    }
+
+    /// Whether its token has come back, to any device. What was spent before that is `lost`.
+    pub fn is_taken_back(&self) -> bool {
+        matches!(self.status, Status::Returned(_) | Status::ReturnedElsewhere)
     }
 
     /// Whether it has paid anything, or may yet. A token of which any part was spent has paid, even

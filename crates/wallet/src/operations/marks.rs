@@ -119,6 +119,34 @@ impl Wallet {
         self.read_tags(network, &tags).await
     }
 
+    /// Whether both keys are used, and the `first` before the `second`.
+    pub async fn is_used_before(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        first: &str,
+        second: &str,
+    ) -> Result<bool, Error> {
+        let tags = [first, second].map(|key| Tag::of(&self.keys.key_tag(key, 0)));
+        Ok(match &network.find(&tags, None).await?[..] {
+            [Some(first), Some(second)] => first.acceptance.position < second.acceptance.position,
+            _ => false,
+        })
+    }
+
+    /// Sees to it that `key` has a mark, which says `text` unless it had one.
+    pub async fn mark_once(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        key: &str,
+        text: &str,
+    ) -> Result<(), Error> {
+        if !network.has_record(Tag::of(&self.keys.key_tag(key, 0))).await? {
+            let mark = Mark { amount: Amount::ZERO, text: text.into() };
+            self.add_mark(network, (key, 0), &mark).await?;
+        }
+        Ok(())
+    }
+
     async fn read_tags(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,

@@ -10,7 +10,7 @@ use harbormint_protocol::{
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    AnyToken, Error, Keys, Network, Takings, Wallet,
+    AnyToken, Error, KeyUse, Keys, Network, Takings, Wallet,
     limits::AMOUNT_MAX,
     network::at_once,
     operations::search::{Past, RebuiltLock},
@@ -23,6 +23,8 @@ pub struct Sale {
     pub amount: Option<Amount>,
     /// Its notes, if nobody has swept them.
     pub takings: Option<Takings>,
+    /// It is a cheque that hides its root, and no [mark](Wallet::mark_swept) says that it was swept.
+    pub may_be_unswept: bool,
 }
 
 /// What a record's new notes follow from.
@@ -61,13 +63,36 @@ impl Wallet {
         let each = filed.into_iter().zip(telltales).map(|(filed, telltale)| {
             self.collect_sale(network, filed, telltale.is_some_and(|it| !spent.contains(&it)))
         });
-        let mut sales = at_once(each).await?.into_iter();
+        let mut sales = at_once(each).await?;
+        let mut hidden = Vec::from_iter(sales.iter_mut().zip(&places));
+        hidden.retain(|(sale, _)| sale.may_be_unswept);
+        let keys = Vec::from_iter(hidden.iter().map(|(_, (tag, _))| swept_key(*tag)));
+        for ((sale, _), used) in hidden.into_iter().zip(self.uses_of(network, &keys).await?) {
+            sale.may_be_unswept = used == KeyUse::Free;
+        }
+        let mut sales = sales.into_iter();
         Ok(records.iter().map(|record| record.as_ref().and_then(|_| sales.next())).collect())
     }
 
     /// The operation in this wallet's history that sweeps the payment for `payee`.
     pub fn sweep_of(&self, payee: &Payee) -> Result<Option<u64>, Error> {
         Ok(self.store.taker(key_of(payee))?)
+    }
+
+    /// Files that the cheque for `payee` is swept. The ledger does not show that of one that [hides its root](crate::Tender::hides_root).
+    pub async fn mark_swept(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        payee: &Payee,
+    ) -> Result<(), Error> {
+        self.mark_once(network, &swept_key(payee.tag()), "swept").await
+    }
+
+    /// The root that the `memo` of a cheque for `payee` gives.
+    pub(crate) fn root_in(&self, payee: &Payee, memo: Memo) -> Option<Root> {
+        let payer = Keys::of_address(payee).read_memo(memo)?.payee(payee.federation)?;
+        (payer.salt == payee.salt)
+            .then(|| Root::agreed(&self.keys.payee_key(payee.salt), &payer.key))
     }
 
     async fn read_sale(
@@ -88,10 +113,7 @@ impl Wallet {
             };
             return Ok(Filed { payee, past, origin: Origin::Claim, amount });
         }
-        let pointer = memo.and_then(|it| Keys::of_address(&payee).read_memo(it));
-        let payer = pointer.and_then(|it| it.payee(payee.federation));
-        let root = (payer.filter(|it| it.salt == payee.salt))
-            .map(|it| Root::agreed(&self.keys.payee_key(payee.salt), &it.key));
+        let root = memo.and_then(|it| self.root_in(&payee, it));
         let past = Past::payment(payee, payee.tag(), record);
         Ok(Filed { payee, amount: Some(past.amount()?), past, origin: Origin::Cheque(root) })
     }
@@ -116,6 +138,8 @@ impl Wallet {
         Filed { payee, past, origin, amount }: Filed,
         is_unspent: bool,
     ) -> Result<Sale, Error> {
+        let is_cheque = matches!(origin, Origin::Cheque(_));
+        let is_swept = matches!(origin, Origin::Cheque(Some(_))) && !is_unspent;
         let takings = match origin {
             Origin::Claim if is_unspent => {
                 let paid = amount.unwrap_or(past.amount()?);
@@ -132,7 +156,7 @@ impl Wallet {
             }
             _ => None,
         };
-        Ok(Sale { amount, takings })
+        Ok(Sale { amount, may_be_unswept: is_cheque && !is_swept && takings.is_none(), takings })
     }
 }
 
@@ -140,4 +164,8 @@ impl Wallet {
 pub(crate) fn key_of(payee: &Payee) -> Digest {
     let Tag(bytes) = payee.tag();
     Digest(bytes)
+}
+
+fn swept_key(Tag(bytes): Tag) -> String {
+    format!("swept {:032x}", u128::from_le_bytes(std::array::from_fn(|at| bytes[at])))
 }

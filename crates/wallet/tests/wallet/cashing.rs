@@ -103,7 +103,8 @@ async fn an_orders_id_is_enough_to_find_its_token_with_the_amount_and_the_notes(
 
     let payees = ["A-0", "A-1"].map(|id| image.order_payee(id));
     let mut found = image.find_sales(&network, &payees).await.unwrap();
-    let Sale { amount, takings } = found.pop().flatten().unwrap();
+    let Sale { amount, takings, may_be_unswept } = found.pop().flatten().unwrap();
+    assert!(!may_be_unswept);
     assert!(found[0].is_none() && amount == Some(Amount(96)));
     image.sweep(&network, &[takings.unwrap()]).await.unwrap();
     assert!(image.holds().spendable.0 > held + 64);

@@ -41,8 +41,8 @@ fn an_image_from_before_a_payout_of_notes_at_hand_is_noticed() {
     assert_noticed(&mut it, &held);
 }
 
-#[test]
-fn an_image_from_before_a_restore_is_noticed() {
+/// Leaves a stopped image from before a restore, after which the shop has come to hold 8,500.
+fn image_from_before_a_restore() -> Business {
     let mut it = Business::open(0);
     it.sell("A", 2500);
     it.back_up();
@@ -50,19 +50,19 @@ fn an_image_from_before_a_restore_is_noticed() {
         it.put_back(true);
         it.sell("B", 6000);
     });
+    it
+}
+
+#[test]
+fn an_image_from_before_a_restore_is_noticed() {
+    let mut it = image_from_before_a_restore();
     assert_noticed(&mut it, &8500.into());
     assert_eq!(it.transfer("orders/A/refunds", "whole", 2500), "done");
 }
 
 #[test]
 fn an_image_from_before_a_restore_is_noticed_although_a_wallet_command_has_run_on_it() {
-    let mut it = Business::open(0);
-    it.sell("A", 2500);
-    it.back_up();
-    go_back(&mut it, |it| {
-        it.put_back(true);
-        it.sell("B", 6000);
-    });
+    let mut it = image_from_before_a_restore();
     Member(it.shop.folder.join("wallet")).succeeds("check");
     assert_noticed(&mut it, &8500.into());
 }
@@ -74,6 +74,8 @@ fn an_image_serves_no_void_key_while_it_waits_for_the_mint() {
     order(&it.shop.api, "open", 100);
     let code = it.post("codes", "code", &json!({ "memo": "Coffee", "amount": 300 }))["id"].take();
     let refund = it.post("orders/A/refunds", "dent", &json!({ "amount": 100 }))["id"].take();
+    // An image's order stays open only if a backup has it.
+    it.back_up();
     go_back(&mut it, |it| it.sell("B", 6000));
     it.stop_mint();
     it.shop.restart().unwrap();
@@ -121,7 +123,7 @@ fn a_refund_that_was_taken_back_is_not_paid_anew_after_a_restore() {
     for from_words in [false, true] {
         it.put_back(from_words);
         let again = refund(&it, "back", 4000);
-        assert!(again["status"] == "done" && again["token"].is_null(), "{again}");
+        assert!(again["status"] == "taken_back" && again["token"].is_null(), "{again}");
         assert!(refund(&it, "kept", 1000)["token"].is_string());
         it.assert_statement_adds_up();
         poll(|| Ok(it.get("balance")["spendable"] == 14_000)).unwrap();
@@ -225,4 +227,34 @@ fn refunds_by_token_pass_a_payout_that_waits_for_the_reserve() {
     assert!(waits() - before < 3, "each refund has waited the reserve out");
     it.local.resume(Node::Reserve).unwrap();
     assert_eq!(it.transfer("payouts", "waits", 10), "done");
+}
+
+#[test]
+fn an_order_whose_refund_was_taken_back_can_be_refunded_again_and_only_once() {
+    for is_restored in [false, true] {
+        let mut it = Business::open(0);
+        it.sell("A", 100);
+        it.sell("B", 1000);
+        let refund = |it: &Business| it.post("orders/A/refunds", "first", &json!({ "all": true }));
+        let first = refund(&it);
+        it.back_up();
+        it.shop.kill();
+        Member(it.shop.folder.join("wallet"))
+            .succeeds(&format!("take-back {}", first["operation"]));
+        if is_restored {
+            it.put_back(true);
+        } else {
+            it.shop.restart().unwrap();
+            assert_eq!(it.get("orders/A")["refunded"], 0);
+        }
+        assert_eq!(it.transfer("orders/A/refunds", "second", 100), "done");
+        let back = refund(&it);
+        assert!(back["status"] == "taken_back" && back["paid"] == 0 && back["token"].is_null());
+        assert_eq!(events(&it.shop.api, "refund.taken_back"), 1);
+        it.assert_statement_adds_up();
+        it.put_back(true);
+        assert_eq!(it.transfer("orders/A/refunds", "third", 1), 755);
+        assert_eq!(it.transfer("orders/A/refunds", "second", 100), "done");
+        assert_eq!(it.paid_out(), 100);
+    }
 }

@@ -3,8 +3,6 @@
 mod books;
 pub mod copies;
 mod going_back;
-mod idle_image;
-mod open_bugs;
 mod restores;
 mod revocations;
 mod seeded_day;

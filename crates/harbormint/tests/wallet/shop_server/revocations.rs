@@ -1,6 +1,4 @@
-//! A cancelled order, a removed code and a removed key stay so when older books come back.
-
-use harbormint_known_bug::fails;
+//! A cancelled order, a removed code or key and a replaced secret stay so when older books come back.
 
 use super::{going_back::go_back, restores::Business, *};
 
@@ -55,29 +53,115 @@ fn a_key_that_was_removed_at_a_running_shop_stays_removed_on_an_image() {
 }
 
 #[test]
-fn an_order_that_no_backup_has_stays_cancelled_on_an_image() {
+fn a_key_that_was_removed_at_a_stopped_shop_stays_removed_on_an_image() {
     let mut it = Business::open(0);
-    it.sell("A", 100);
-    order(&it.shop.api, "B", 100);
-    go_back(&mut it, |it| _ = it.post("orders/B/cancel", "any", &json!({})));
+    it.sell("A", 2500);
+    go_back(&mut it, |it| {
+        it.shop.kill();
+        it.shop.command("key remove owner").unwrap();
+    });
     it.shop.restart().unwrap();
-    // The shop's upkeep may have given the image away, and voided its key.
-    it.get("balance");
-    it.shop.api.key = it.shop.command("key add second").unwrap();
-    let status = it.get("orders/B")["status"].take();
-    fails(1101, "open", || assert!(status != "open", "it is open"));
+    assert_eq!(it.transfer("payouts", "mine", 100), 751);
 }
 
 #[test]
-fn a_removed_key_makes_no_code_on_an_image_while_the_mint_is_down() {
+fn a_replaced_webhook_secret_stays_replaced_after_a_restore() {
+    let mut it = Business::open(1);
+    it.sell("A", 100);
+    it.back_up();
+    it.shop.command("webhook-secret --rotate").unwrap();
+    it.shop.kill();
+    let new = it.shop.command("webhook-secret --rotate").unwrap();
+    for from_words in [false, true] {
+        it.put_back(from_words);
+        it.get("balance");
+        assert!(it.shop.command("webhook-secret").unwrap() == new, "an old secret is back");
+    }
+}
+
+#[test]
+fn a_secret_that_an_empty_shop_has_replaced_stays_replaced_beside_its_wallet_and_is_filed_later() {
+    let mut it = Business::open(0);
+    it.back_up();
+    let new = it.shop.command("webhook-secret --rotate").unwrap();
+    for from_words in [false, true] {
+        it.put_back(from_words);
+        it.get("balance");
+        assert!(it.shop.command("webhook-secret").unwrap() == new, "an old secret is back");
+        it.sell(&from_words.to_string(), 100);
+        until_filed(&it);
+    }
+}
+
+/// Starts an image that the shop will notice.
+fn start_image(it: &mut Business) {
+    it.shop.restart().unwrap();
+    assert_eq!(it.get("balance")["error"]["code"], 751);
+    it.shop.api.key = it.shop.command("key add second").unwrap();
+}
+
+#[test]
+fn an_image_takes_no_payment_for_an_order_that_may_have_been_cancelled() {
+    let mut it = Business::open(0);
+    it.sell("A", 100);
+    let [cancelled, paid] = ["cancelled", "paid"].map(|id| order(&it.shop.api, id, 100));
+    go_back(&mut it, |it| {
+        it.post("orders/cancelled/cancel", "any", &json!({}));
+        it.payer.succeeds(&format!("pay {}", paid["request"].as_str().unwrap()));
+    });
+    start_image(&mut it);
+    let token = it.payer.token("send 100");
+    assert_eq!(settled(|| deliver(&it.shop.api, &cancelled, &token)), "late");
+    assert_eq!(it.get("orders/cancelled")["status"], "expired");
+    assert_eq!(it.get("orders/paid")["status"], "paid");
+}
+
+/// With nothing new in the ledger, an image is the same as a shop that was only stopped.
+#[test]
+fn a_cancelled_order_that_an_unnoticed_image_opens_again_is_paid_once_and_announced() {
+    let mut it = Business::open(0);
+    let sale = order(&it.shop.api, "B", 100);
+    go_back(&mut it, |it| _ = it.post("orders/B/cancel", "any", &json!({})));
+    it.shop.restart().unwrap();
+    let answers = [(); 2].map(|()| it.payer.token("send 100"));
+    let answers = answers.map(|token| settled(|| deliver(&it.shop.api, &sale, &token)));
+    assert_eq!(answers, ["paid", "late"]);
+    assert_eq!(events(&it.shop.api, "order.paid"), 1);
+    poll(|| Ok(it.get("balance")["spendable"] == 100)).unwrap();
+}
+
+#[test]
+fn a_removed_code_that_no_backup_has_stays_removed_on_an_image() {
+    let mut it = Business::open(0);
+    it.sell("A", 100);
+    let [removed, kept] = ["removed", "kept"].map(|memo| make_code(&it, memo));
+    go_back(&mut it, |it| {
+        it.post(&format!("codes/{removed}/remove"), "any", &json!({}));
+        until_filed(it);
+    });
+    start_image(&mut it);
+    it.get("balance");
+    let codes = it.get("codes")["data"].take();
+    assert_eq!(Vec::from_iter(codes.as_array().unwrap().iter().map(|it| &it["id"])), [&kept]);
+}
+
+#[test]
+fn while_the_mint_is_down_a_removed_key_makes_no_code_on_an_image_and_reads_no_token() {
     let mut it = Business::open(0);
     it.sell("A", 2500);
+    let token = it.post("orders/A/refunds", "dent", &json!({ "amount": 100 }))["token"].take();
     go_back(&mut it, |it| {
         it.shop.command("key remove owner").unwrap();
         until_filed(it);
     });
     it.stop_mint();
     it.shop.restart().unwrap();
-    let made = it.shop.api.post("/v1/codes", None, &json!({ "memo": "Mine" })).unwrap();
-    fails(1110, "Mine", || assert!(made["id"].is_null(), "{made}"));
+    let api = &it.shop.api;
+    thread::scope(|scope| {
+        let events = scope.spawn(|| api.get("/v1/events").unwrap().to_string());
+        let made = api.post("/v1/codes", None, &json!({ "memo": "Mine" })).unwrap();
+        assert_eq!(made["error"]["code"], 757, "{made}");
+        let events = events.join().unwrap();
+        assert!(events.contains("refund.done") && !events.contains(token.as_str().unwrap()));
+    });
 }

@@ -5,8 +5,10 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::{Context, Result, ensure};
 use axum::{Json, Router, routing::post};
 use clap::Args;
+use harbormint_crypto::ed25519::SigningKey;
 use harbormint_devnet::{LocalShop, ShopApi, draft};
-use harbormint_protocol::{Amount, PaymentRequest, Token};
+use harbormint_protocol::{Amount, Memo, Payee, PaymentRequest, Root, Salt, Tag, Token};
+use harbormint_wallet::{Keys, Pointer};
 use rayon::prelude::*;
 use reqwest::Client;
 use serde_json::{Value, json};
@@ -138,7 +140,7 @@ async fn sell(
     let request: PaymentRequest = order["request"].as_str().unwrap_or_default().parse()?;
     let payee = request.terms().payee;
     let write = move || match by_cheque {
-        true => draft::cheque(&notes, payee, price).to_string(),
+        true => draft::cheque_with(&notes, payee, price, root_for(&payee)).to_string(),
         false => notes.to_string(),
     };
     let delivery = json!({ "request": order["request"], "token": spawn_blocking(write).await? });
@@ -153,4 +155,12 @@ async fn sell(
         ensure!(request.is_acknowledged(id, &signature), "a payer's proof is false");
     }
     Ok(wait)
+}
+
+/// A new root, and the memo that gives it to the shop, as a wallet's cheque has them.
+fn root_for(payee: &Payee) -> (Root, Memo) {
+    let own = SigningKey::from_seed(rand::random());
+    let pointer = Pointer { key: Tag::of(&own), ..Pointer::to_payee(payee) };
+    let memo = Keys::of_address(payee).memo(Salt(rand::random()), Some(pointer));
+    (Root::agreed(&own, &payee.key), memo)
 }
