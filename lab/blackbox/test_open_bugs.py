@@ -12,14 +12,6 @@ from test_town import InTown
 
 
 class OpenBugs(InTown):
-    def test_the_shop_keeps_out_of_the_reserves_folder(self) -> None:
-        variable = {"HARBORMINT_DATA": "data/reserve", "HOME": str(self.folder)}
-        with patch.dict(self.mint.environment, variable), suppress(AssertionError):
-            self.mint.run("shop", "key", "add", "my-program")
-        with fails(1324, "it has written there", self.id()):
-            has_written = (self.folder / "data/reserve/shop.sqlite").exists()
-            self.assertFalse(has_written, "it has written there")
-
     def test_a_statement_has_true_dates_once_the_clock_is_right_again(self) -> None:
         address = self.town.ada("account")["address"]
         library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))

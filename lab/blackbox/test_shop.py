@@ -1,18 +1,18 @@
-"""Open bugs of the shop. Each test is expected to fail."""
+"""A shop of release 0.5 beside the mint's servers: its folder, its refunds and its turns."""
 
 import json
 import shutil
 import signal
 from functools import partial
+from unittest.mock import patch
 from urllib.error import HTTPError
 
-from known_bug import fails
 from test_town import InTown
 from upgrade.mint import HTTP, PATIENCE_S, SHOP, until
 from upgrade.wallets import Wallet
 
 
-class OpenBugs(InTown):
+class Shop(InTown):
     def test_a_refunds_key_does_not_pass_for_another_order_of_8c260d9b(self) -> None:
         town, shop = self.town, self.folder / "shop"
         self.mint.run("shop", "--data=shop", "backup", "today.backup")
@@ -26,8 +26,9 @@ class OpenBugs(InTown):
         shutil.copy(self.folder / "today.backup", shop / "shop.sqlite")
         wallet("restore", town.invite, given=words)
         town.open_shop()
-        with fails(1107, "HTTPError not raised", self.id()), self.assertRaises(HTTPError):
+        with self.assertRaisesRegex(HTTPError, "409"):
             town.transfer("orders/late/refunds", 100, "seven")
+        town.transfer("orders/early/refunds", 100, "seven")
 
     def test_a_token_does_not_wait_behind_a_payout_whose_reserve_is_silent(self) -> None:
         town, log = self.town, self.folder / "logs/shop.log"
@@ -46,6 +47,12 @@ class OpenBugs(InTown):
         status = partial(self.mint.page, 0, "/status")
         until("the mint owes it", lambda: json.loads(status() or "{}").get("unpaid_amount"))
         until("the order is paid", is_paid)
-        with fails(1103, "it has waited the reserve out", self.id()):
-            has_waited = "a refund or payout is waiting" in log.read_text()
-            self.assertFalse(has_waited, "it has waited the reserve out")
+        self.assertNotIn("a refund or payout is waiting", log.read_text())
+
+    def test_the_shop_keeps_out_of_the_folders_of_the_mints_servers(self) -> None:
+        for data in "data/reserve", "data/guardian-0":
+            variable = {"HARBORMINT_DATA": data, "HOME": str(self.folder)}
+            refusal = self.assertRaisesRegex(AssertionError, "Give the shop its own")
+            with patch.dict(self.mint.environment, variable), refusal:
+                self.mint.run("shop", "key", "add", "my-program")
+            self.assertFalse((self.folder / data / "shop.sqlite").exists())
