@@ -1,10 +1,15 @@
 //! A seeded day of sales, refunds and payouts, with backups that are taken and put back at any step.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+};
 
 use rand::{RngExt, seq::SliceRandom};
 
 use super::{restores::Business, *};
+
+static EXTRA_SALES: AtomicU32 = AtomicU32::new(0);
 
 /// A call of the shop's program, and the last answer that was not a refusal.
 struct Call {
@@ -17,7 +22,18 @@ struct Call {
 impl Call {
     /// A refusal leaves the key free, so its repeat may succeed. Any other answer stands for ever.
     fn make(&mut self, it: &Business) {
-        let made = it.post(&self.path, &self.key, &self.body);
+        // A shop that holds nothing keeps a transfer pending until its next sale.
+        let call = || it.shop.api.post(&format!("/v1/{}", self.path), Some(&self.key), &self.body);
+        let mut first = call().ok();
+        while first.as_ref().is_some_and(|made| made["status"] == "pending") {
+            let held = it.get("balance");
+            if held["spendable"] == 0 && held["pending"] == 0 {
+                it.sell(&format!("extra-{}", EXTRA_SALES.fetch_add(1, Relaxed)), 100);
+            }
+            first = call().ok();
+        }
+        let made = (first.filter(|made| made["error"]["code"] != 757))
+            .unwrap_or_else(|| it.post(&self.path, &self.key, &self.body));
         println!("{} {}: {made}", self.path, self.key);
         if let Some(first) = &self.answer {
             let fields = ["id", "status", "amount", "paid"];
