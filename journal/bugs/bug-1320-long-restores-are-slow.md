@@ -6,4 +6,13 @@
 
 **The cause.** Each unclaimed lock and each payout account takes a call, and a gateway allows an address ten a second by default. The browser's time has not been traced.
 
+**The time grows in proportion.** Each wallet below had paid one payroll of locks to 24 payees, none of them claimed. It was restored in one try at a local mint of four, through a gateway with `--rate-limit 100000`. Each figure is of one run, with a load of 60 to 600 on the machine's 32 cores, so CPU time is the better measure.
+
+| payments | command line | its CPU | library with `NodeStore` | its CPU | its calls |
+|---|---:|---:|---:|---:|---:|
+| 3,000 | 11 s | 6 s | 97 s | 81 s | 3,368 |
+| 30,000 | 89 s | 55 s | 840 s | 811 s | 33,151 |
+
+With `MemoryStore`, which copies the whole purse at each write, the larger restore was stopped after 29 minutes.
+
 **No test** shows it, and no workload has a browser.
