@@ -65,8 +65,11 @@ OUTAGES = (
     Outage(259, 0, "power_cut"),
 )
 
+EMPTY_SEAT = Outage(1, 0, "power_cut"), Outage(39, 0, "power_cut"), Outage(58, 0, "confirm_copies")
+
 PLANS = {
     "together": Plan(outages=OUTAGES),
+    "empty_seat": Plan(outages=EMPTY_SEAT),
     "rollbacks": Plan(),
     "everything": Plan(partial(mishaps.freeze_reserve, from_s=106, until_s=130)),
     "no_room": Plan(partial(mishaps.freeze_reserve, from_s=8, until_s=70)),

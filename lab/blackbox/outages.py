@@ -18,6 +18,7 @@ from pathlib import Path
 from threading import Event
 from typing import NamedTuple
 
+from outside import client
 from outside.bench import Bench
 
 sys.path.append(str(Path(__file__).with_name("probe")))
@@ -118,15 +119,29 @@ class Outages:
         A data folder that is not yet on a disk of ours loses nothing, and moves to one.
         """
         guardians, reserve = self._find("guardian", "cheat"), self._find("reserve")
+        gateways = self._find("gateway")
         _await(lambda: not all(map(_exists, guardians)))
         with self.kill("reserve"):
-            _await(lambda: not any(map(_exists, guardians)))
+            _await(lambda: not any(map(_exists, guardians + gateways)))
             with ThreadPoolExecutor(len(self.disks)) as pool:
                 list(pool.map(partial(self._lose_unsynced, reserve[0]), guardians + reserve))
             for guardian in guardians:
                 shutil.rmtree(guardian.path("--run"))
             assert not self._find("guardian", "cheat"), "guardians were back before the power"
             yield
+
+    @contextmanager
+    def confirm_copies(self) -> Iterator[None]:
+        """All guardians must be waiting for an absent one, until f+1 operators give their word."""
+        guardians, federation = self._find("guardian"), self.bench.part.federation
+        answers = [client.call(f"{url}/ready", timeout_s=3) for url in federation.urls]
+        waiting = [it for it in answers if it[0] == 503 and b"roll call" in it[1]]
+        assert len(waiting) == len(guardians) < len(answers), answers
+        for server in guardians[: len(answers) - federation.t + 1]:
+            paths = [f"{it}={server.path(it)}" for it in ("--keys", "--data", "--run")]
+            command = [server.words[0], "guardian", "--confirm-copy", *paths]
+            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        yield
 
     @contextmanager
     def _restart(self, servers: list[Server]) -> Iterator[None]:

@@ -218,6 +218,16 @@ fn a_mint_that_is_spread_out_gets_through_its_upkeep_and_slow_machines() {
     assert!(processes.all(|usage| usage["verifications"].is_number()));
 }
 
+/// Nobody answers the first proposal. The run fails unless the keys are rotated just once.
+#[test]
+fn operators_repeat_a_command_that_has_failed() {
+    let faults = r#"
+        { at_s = 0.5, for_s = 4, guardians = [0, 1, 2, 3], kind = "kill" },
+        { at_s = 0.5, kind = "rotate_keys" }"#;
+    let (text, _) = run_with_faults(faults);
+    assert!(text.contains("`amend propose` failed, and is repeated"), "{text}");
+}
+
 #[test]
 fn a_guardian_returns_from_rot() {
     let fault = r#"{ at_s = 2, for_s = 1, guardians = [3], kind = "rot" }"#;

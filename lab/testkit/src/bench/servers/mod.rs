@@ -16,11 +16,12 @@ mod workers;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     thread,
     time::Instant,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use harbormint_protocol::{Amount, GuardianId};
 use harbormint_reserve::{Accounts, HttpReserve, Rejection};
 use tokio::{net::TcpListener, runtime::Runtime};
@@ -53,6 +54,7 @@ pub struct Servers<'a> {
     active: BTreeSet<usize>,
     /// By the number of the fault, which lasts until its thread has seated the newcomers.
     replacing: BTreeMap<usize, thread::JoinHandle<Result<()>>>,
+    undone: Arc<operators::Undone>,
     /// The guardians that have been added. Each ends when its standard input is closed.
     added: Vec<std::process::Child>,
     /// Which guardians have shown the stepped time, by the number of the fault.
@@ -98,6 +100,7 @@ impl<'a> Servers<'a> {
             links: Links::new(network.clone(), packets.clone(), setup.seed),
             active: BTreeSet::new(),
             replacing: BTreeMap::new(),
+            undone: Arc::default(),
             added: Vec::new(),
             confirmed_steps: BTreeSet::new(),
             holdups_before: BTreeMap::new(),
@@ -285,6 +288,10 @@ impl<'a> Servers<'a> {
 
     pub fn results(&mut self, clock: Clock) -> ServerResults {
         self.note_crashes();
+        let undone = std::mem::take(&mut *self.undone.lock());
+        for (what, why) in undone {
+            self.fail_on(Err(anyhow!("{what} failed: {why}")));
+        }
         for guardian in self.processes.local.federation().guardian_ids() {
             let deeds = self.processes.local.deeds(guardian);
             let noted = deeds.map(|deeds| _ = self.seen.deeds.insert(guardian, deeds));
