@@ -4,6 +4,7 @@
 
 mod doctored;
 mod fees;
+mod leavers;
 mod mint;
 
 use harbormint_protocol::*;

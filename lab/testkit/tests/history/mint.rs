@@ -35,13 +35,25 @@ pub struct Mint {
     pub events: Vec<Event>,
     pub mark: LedgerHead,
     pub outstanding: u64,
+    /// That of the next change.
+    pub era: u32,
+    /// The key that signs for each seat.
+    pub keys: Vec<SigningKey>,
     rng: ChaCha20Rng,
 }
 
 impl Mint {
     pub fn new() -> Self {
         let rng = ChaCha20Rng::seed_from_u64(1);
-        Self { events: Vec::new(), mark: OPENING.mark, outstanding: OPENING.outstanding.0, rng }
+        let keys = DEALT.guardians.iter().map(|it| it.identity.clone()).collect();
+        Self {
+            events: Vec::new(),
+            mark: OPENING.mark,
+            outstanding: OPENING.outstanding.0,
+            era: 0,
+            keys,
+            rng,
+        }
     }
 
     pub fn key(&mut self) -> SigningKey {
@@ -125,7 +137,7 @@ impl Mint {
     pub fn refuse_for(&mut self, request: &Request, conflict: Conflict) {
         self.send(request);
         let refusal = Refusal { id: id(request), conflict };
-        let outcome = Outcome::Refused(self.certify(refusal, &[1, 2]));
+        let outcome = Outcome::Refused(self.certify(refusal, &[1, 2, 3]));
         self.events.push(Event::Outcome { outcome, signatures: Vec::new() });
     }
 
@@ -190,12 +202,13 @@ impl Mint {
 
     fn advance(&mut self, kind: u8, id: RequestId) {
         let head = hash("harbormint/1/head", &(self.mark.head, kind, id));
-        self.mark = LedgerHead { position: Position(self.mark.position.0 + 1), head };
+        self.mark =
+            LedgerHead { position: Position(self.mark.position.0 + 1), head }.stamped(self.era);
     }
 
     fn bulletin(&self, guardian: u8, statement: Statement) -> OpenBulletin {
         let header = Header { guardian: GuardianId(guardian), mark: self.mark };
-        let identity = &DEALT.guardians[usize::from(guardian)].identity;
+        let identity = &self.keys[usize::from(guardian)];
         Bulletin::sign(identity, DEALT.federation.id(), header, vec![statement])
     }
 }

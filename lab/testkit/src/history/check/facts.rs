@@ -59,6 +59,10 @@ facts! {
     beliefs: Belief,
     /// A guardian said that it had seen this transfer.
     deposits_attested: (GuardianId, Moment, Deposit),
+    /// Each receipt, with its position and the number of the newest roster that signed it.
+    receipts: (RequestId, u64, u32),
+    /// The same number for each copy of a deposit.
+    deposits_certified: (RequestId, u32),
     /// What was not properly signed, from a guardian or else as a client believed it.
     unsigned: (Option<(GuardianId, Moment)>, String),
     convictions: (GuardianId, &'static str),
@@ -214,10 +218,11 @@ impl<'a> Reader<'a> {
 
     fn request(&mut self, request: Arc<Request>, suspect: bool) {
         let mut sent = Sent::new(self.federation, request.clone(), self.now, suspect, self.sample);
-        if let Inputs::Deposit(deposit) = &request.inputs
-            && self.signers(deposit, Size::quorum).is_none()
-        {
-            sent.flaw = Some("has a deposit that no quorum attested");
+        if let Inputs::Deposit(deposit) = &request.inputs {
+            match self.signers(deposit) {
+                Some(_) => self.facts.deposits_certified.push((sent.id, self.roster.number())),
+                None => sent.flaw = Some("has a deposit that no quorum attested"),
+            }
         }
         self.facts.sent.push(sent);
     }
@@ -235,9 +240,12 @@ impl<'a> Reader<'a> {
     fn outcome(&mut self, outcome: &Outcome, signatures: Vec<EncodedPoint>) {
         let id = outcome.id();
         let (signers, statement) = match outcome {
-            Outcome::Accepted(c) => (self.signers(c, Size::quorum), c.fact.statement()),
-            Outcome::Refused(c) => (self.signers(c, |it| it.faults() + 1), c.fact.statement()),
+            Outcome::Accepted(c) => (self.signers(c), c.fact.statement()),
+            Outcome::Refused(c) => (self.signers(c), c.fact.statement()),
         };
+        if let (Some(_), Statement::Accepted(it)) = (signers, &statement) {
+            self.facts.receipts.push((id, it.position.0, self.roster.number()));
+        }
         match signers {
             Some(signers) => self.statement(signers, &statement),
             None => {
@@ -289,21 +297,15 @@ impl<'a> Reader<'a> {
         is_signed
     }
 
-    /// Who signed `certificate`, if as many did as are `needed` of one size.
-    fn signers<F: Fact>(
-        &mut self,
-        certificate: &Certificate<F>,
-        needed: fn(Size) -> usize,
-    ) -> Option<Guardians> {
+    /// Who signed `certificate`, if t of one roster did. `self.roster` is then the newest such.
+    fn signers<F: Fact>(&mut self, certificate: &Certificate<F>) -> Option<Guardians> {
         let statement = certificate.fact.statement();
-        let (mut signers, mut size) = (0, None);
-        for attestation in &certificate.attestations {
-            if self.is_signed(attestation, &statement) {
-                (*size.get_or_insert(self.roster.size) == self.roster.size).then_some(())?;
-                signers |= bit(self.roster.guardian(attestation.guardian()));
-            }
-        }
-        (signers.count_ones() as usize >= needed(size?)).then_some(signers)
+        self.rosters.iter().find_map(|roster| {
+            let all = certificate.attestations.iter();
+            let good = all.filter(|it| self.is_signed_in(roster, it, &statement));
+            let signers = good.fold(0, |all, it| all | bit(roster.guardian(it.guardian())));
+            (signers.count_ones() as usize >= roster.size.quorum()).then_some(signers)
+        })
     }
 
     fn is_signed(&mut self, attestation: &Attestation, statement: &Statement) -> bool {

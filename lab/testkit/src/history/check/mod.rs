@@ -77,6 +77,7 @@ impl History {
         let fates = fates::decide(&run, &mut facts);
         let spends = Spends::check(&run, &fates, &facts.spent_before);
         retired::check(&run, &fates);
+        rosters::check(&run, &fates, &mut facts);
         let order = order::check(&run, &fates, &facts);
         reads::check(&run, &fates, &spends, &facts);
         books::check(&run, &fates, &spends, &order, &facts);

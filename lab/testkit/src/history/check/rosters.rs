@@ -5,7 +5,36 @@
 
 use harbormint_protocol::{Federation, FederationId, GuardianId};
 
-use super::Guardians;
+use super::{Facts, Fate, Guardians, Promise, Run, matching};
+
+/// What is accepted after a handover rests on no leaver's word.
+///
+/// Each handover begins an era, so no signed restart may come before one in a record.
+pub fn check(run: &Run, fates: &[Fate], facts: &mut Facts) {
+    let honest = facts.marks.iter().filter(|&&(guardian, at, _)| run.was_honest(guardian, at));
+    // For each roster but the newest, the first position that is known to be after its time.
+    let end = |roster| {
+        let later = honest.clone().filter(|(.., mark)| mark.era_number() > roster);
+        later.map(|(.., mark)| mark.position.0).min()
+    };
+    let ends = Vec::from_iter((0..run.rosters[0].number()).map(end));
+    let has_ended = |roster: u32, position| {
+        ends.get(roster as usize).copied().flatten().is_some_and(|end| end <= position)
+    };
+    for &(id, position, roster) in &facts.receipts {
+        if has_ended(roster, position) {
+            run.broken(Promise::Evidence, format!("the receipt of {id} counts a leaver's word"));
+        }
+    }
+    facts.deposits_certified.sort_unstable();
+    for Fate { sent, position, .. } in fates {
+        let newest = matching(&facts.deposits_certified, sent.id, |(id, _)| *id).last();
+        if newest.zip(*position).is_some_and(|(&(_, roster), at)| has_ended(roster, at)) {
+            let how = format!("the deposit of {} was taken on a leaver's word", sent.id);
+            run.broken(Promise::OnlySoundRequests, how);
+        }
+    }
+}
 
 /// One of the rosters that the mint has had.
 pub struct Roster {
@@ -36,6 +65,11 @@ impl Roster {
             Self { guardians: numbers.map(|it| GuardianId(it as u8)).collect(), size, federation }
         };
         federation.under_each_roster().map(roster).collect()
+    }
+
+    /// How many handovers came before it.
+    pub fn number(&self) -> u32 {
+        self.federation.roster_number()
     }
 
     /// The guardian in `seat`, whose signature has been verified.
