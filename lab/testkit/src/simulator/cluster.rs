@@ -19,6 +19,7 @@ use tracing::info;
 
 use super::{
     Log,
+    forgetting::Forgetting,
     omissions::Omissions,
     operators::Operators,
     reserve::RemoteReserve,
@@ -58,6 +59,7 @@ pub(super) struct Cluster {
     faulty: BTreeMap<GuardianId, Faultiness>,
     /// Those that have ever been [`Faultiness::Forgetful`].
     forgetful: BTreeSet<GuardianId>,
+    forgettings: Vec<Forgetting>,
     /// For each guardian with a twin, the machines that reach the twin instead.
     twins: BTreeMap<GuardianId, BTreeSet<MachineId>>,
     attackers: BTreeMap<GuardianId, Switches>,
@@ -174,6 +176,7 @@ impl Cluster {
             first_disk,
             faulty,
             forgetful: BTreeSet::new(),
+            forgettings: Vec::new(),
             twins,
             attackers: BTreeMap::new(),
             log,
@@ -350,6 +353,11 @@ impl Cluster {
 
     /// Puts `image` on the disk of a guardian that has been stopped.
     pub fn swap_disk(&mut self, guardian: GuardianId, image: &Image, loss: Loss) {
+        self.forgettings.iter_mut().for_each(|it| _ = it.witnesses.remove(&guardian));
+        if loss == Loss::Subtle {
+            let seated = Vec::from_iter(self.guardians().map(|it| (it, &*self.machine(it.0).disk)));
+            self.forgettings.extend(Forgetting::new(guardian, image, &seated));
+        }
         self.machine(guardian.0).disk.restore(image);
         self.log.record(Event::LostDisk(guardian));
         self.mark(guardian, Faultiness::Unaware(loss));
@@ -444,12 +452,18 @@ impl Cluster {
             let all = controls.monitor().convictions().into_iter();
             all.map(move |it| (GuardianId(numbers[it.guardian.index()] as u8), it))
         };
+        let honest = Vec::from_iter(self.honest());
+        let is_excused = |culprit, votes: &[_]| {
+            let mut own = self.forgettings.iter().filter(|it| it.guardian == culprit);
+            self.forgetful.contains(&culprit)
+                && own.any(|it| it.excuses(votes, &honest, self.federation.f()))
+        };
         for (culprit, conviction) in self.honest().flat_map(convictions) {
             self.log.record(match &*conviction.misconduct {
                 Misconduct::Statement(proof) => Event::Proof(proof.clone()),
-                Misconduct::Ordering(Evidence::DoubleVote(_) | Evidence::LaterDoubleVote(..))
-                    if self.forgetful.contains(&culprit) =>
-                {
+                Misconduct::Ordering(
+                    Evidence::DoubleVote(votes) | Evidence::LaterDoubleVote(_, votes),
+                ) if is_excused(culprit, votes) => {
                     info!(guardian = %culprit, "a forgetful guardian voted twice");
                     continue;
                 }

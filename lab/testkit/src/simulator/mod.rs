@@ -8,6 +8,7 @@
 mod cluster;
 mod coverage;
 mod faults;
+mod forgetting;
 mod keeper;
 mod members;
 mod omissions;

@@ -68,16 +68,23 @@ impl Reseating {
         (roster == self.roster && last.replacement() == Some(&self.seating)).then(|| last.id())
     }
 
-    /// The seat of a cheat that stays and has not voted, in a resharing for which all honest guardians have.
+    /// The seat of a cheat whose vote for a resharing or whose pledge is needed, once all honest guardians have given theirs.
     pub fn obstructor(&self, cluster: &Cluster) -> Option<GuardianId> {
         let ledger = cluster.setup(cluster.honest().next()?).controls.monitor().amendments();
-        let votes = &ledger.rotations.current.as_ref().filter(|_| self.seating.resizes())?.votes;
-        let seats = (0..).map(GuardianId).zip(cluster.guardians());
-        let silent = Vec::from_iter(
-            seats.filter(|(it, _)| !votes.contains_key(it) && self.seating.leaver() != Some(*it)),
-        );
-        let is_honest = |guardian| cluster.honest().any(|it| it == guardian);
-        silent.first().filter(|_| !silent.iter().any(|it| is_honest(it.1))).map(|it| it.0)
+        let federation = cluster.federation.under_roster(self.roster)?;
+        let silent = match ledger.replacements.current.as_ref().filter(|it| it.is_ready) {
+            Some(ready) => ready.awaited(&federation, &[]),
+            None => {
+                let sharing =
+                    ledger.rotations.current.as_ref().filter(|_| self.seating.resizes())?;
+                let stayers =
+                    federation.guardian_ids().filter(|it| self.seating.leaver() != Some(*it));
+                stayers.filter(|it| !sharing.votes.contains_key(it)).collect()
+            }
+        };
+        let is_honest =
+            |seat: &GuardianId| cluster.honest().any(|it| it == cluster.seated[seat.index()]);
+        silent.first().copied().filter(|_| !silent.iter().any(is_honest))
     }
 
     pub fn order(&self, rotation: RotationTerms) -> Change {

@@ -10,8 +10,8 @@ use super::{cluster::Cluster, replacements::Reseating, scenario::RosterChange};
 /// How often they hand in their ballots, which a guardian forgets when it stops.
 const REMINDER_INTERVAL: Duration = Duration::from_millis(500);
 
-/// How long they let a cheat hold up a change of size, before they replace it as the guide says.
-const RESHARING_PATIENCE: Duration = Duration::from_secs(40);
+/// How long they let a cheat hold up a change of the roster, before they replace it as the guide says.
+const ROSTER_PATIENCE: Duration = Duration::from_secs(40);
 
 pub(super) struct Rotations {
     /// When each is due, from the start of the storm, and how it changes the roster.
@@ -20,11 +20,13 @@ pub(super) struct Rotations {
     storm_began: Option<Duration>,
     /// The head of the chain when they last handed in their ballots, and when that was.
     reminded: Option<(Digest, Duration)>,
+    /// How many cheats have held up a change of the roster until they were replaced.
+    pub ousted: usize,
 }
 
 impl Rotations {
     pub fn new(times: Vec<(Duration, Option<RosterChange>)>) -> Self {
-        Self { times, reseating: None, storm_began: None, reminded: None }
+        Self { times, reseating: None, storm_began: None, reminded: None, ousted: 0 }
     }
 
     pub fn begin(&mut self, now: Duration) {
@@ -50,12 +52,12 @@ impl Rotations {
         if let Some(reseating) =
             self.reseating.as_ref().filter(|it| it.order_in(federation).is_some())
         {
-            let is_late = self.reminded.is_some_and(|(_, at)| now > at + RESHARING_PATIENCE);
+            let is_late = self.reminded.is_some_and(|(_, at)| now > at + ROSTER_PATIENCE);
             if let Some(seat) = reseating.obstructor(cluster).filter(|_| is_late) {
-                tracing::info!(%seat, "a cheat that holds up a change of size is replaced first");
+                tracing::info!(%seat, "a cheat that holds up a change of the roster is replaced first");
                 let steps = [Some(RosterChange::Replace(seat)), self.times[ordered - 1].1];
                 self.times.splice(ordered..ordered, steps.map(|it| (Duration::ZERO, it)));
-                self.reseating = None;
+                (self.reseating, self.ousted) = (None, self.ousted + 1);
             }
             return Ok(());
         }
@@ -83,16 +85,6 @@ impl Rotations {
             cluster.setup(operator).controls.hand_in(ballot);
         }
         Ok(())
-    }
-
-    /// How many orders are still to be given, up to the last change of size. `None` once it has its seating.
-    pub fn steps_to_last_size(&self, cluster: &Cluster) -> Option<usize> {
-        let resizes =
-            |it: &(_, _)| matches!(it.1, Some(RosterChange::Add(_) | RosterChange::Remove(_)));
-        let steps = self.times.iter().rposition(resizes)? + 1;
-        let chain = cluster.federation.amendments();
-        let ordered = chain.0.iter().filter_map(|link| link.amendment.rotation()).count();
-        (ordered < steps || self.reseating.is_some()).then(|| steps - ordered)
     }
 
     /// Whether all have been ordered, and the last has retired the keys before it.

@@ -91,12 +91,14 @@ impl Run {
             self.finish_actions_in_traffic(gap).await?;
         }
         self.finish_actions().await?;
-        while let steps @ Some(_) = self.rotations.steps_to_last_size(&self.cluster) {
-            let has_moved =
-                |run: &mut Self| run.rotations.steps_to_last_size(&run.cluster) != steps;
-            self.wait("the next step towards another size", has_moved).await?;
+        // All steps share one limit. Only a cheat that had to be replaced first makes it begin anew.
+        while !self.rotations.are_over(&self.cluster) {
+            let ousted = self.rotations.ousted;
+            self.wait("the keys to be rotated", |run| {
+                run.rotations.are_over(&run.cluster) || run.rotations.ousted > ousted
+            })
+            .await?;
         }
-        self.wait("the keys to be rotated", |run| run.rotations.are_over(&run.cluster)).await?;
 
         // The mint must take new work, and every note's past must still be there.
         for action in [Action::Reissue, Action::Replay, Action::Collect, Action::Retry] {

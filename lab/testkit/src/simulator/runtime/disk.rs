@@ -35,6 +35,14 @@ pub struct Disk {
 #[derive(Clone, Default)]
 pub struct Image(Partitions<(BlobVersion, Vec<u8>)>);
 
+impl Image {
+    /// The contents of a partition's files.
+    pub fn files_of(&self, partition: &str) -> Vec<Vec<u8>> {
+        let files = self.0.get(partition).into_iter().flat_map(BTreeMap::values);
+        files.map(|(_, bytes)| bytes.clone()).collect()
+    }
+}
+
 /// A way for a disk to fail, until the machine is next stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskFault {
@@ -147,6 +155,19 @@ impl Disk {
             let file = file.lock();
             (file.version, file.cached.clone())
         }))
+    }
+
+    /// What a power cut would be sure to leave of a partition's files.
+    pub fn safe_files(&self, partition: &str) -> Vec<Vec<u8>> {
+        let (state, now) = (self.state.lock(), self.clock.current());
+        let safe = |file: &Arc<Mutex<File>>| {
+            let file = file.lock();
+            let mut bytes = file.saved.clone();
+            let synced = file.unsynced.iter().filter(|(_, at)| at.is_some_and(|at| at <= now));
+            synced.for_each(|(change, _)| change.apply(&mut bytes));
+            bytes
+        };
+        state.partitions.get(partition).into_iter().flat_map(BTreeMap::values).map(safe).collect()
     }
 
     /// Replaces the contents. The machine must be off.

@@ -12,7 +12,7 @@ mod machine;
 mod network;
 
 pub use context::{Bare, Context};
-pub use disk::{DiskFault, Image};
+pub use disk::{Disk, DiskFault, Image};
 pub use link::SlowLink;
 pub use machine::{Machine, Stop, running_machine};
 pub use network::{MachineId, Network, Weather};
