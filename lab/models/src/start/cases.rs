@@ -21,6 +21,7 @@ const DESIGN: Design = Design {
     word: true,
     word_is_in_the_folder: false,
     backups_have_anchors: true,
+    true_folders_keep_anchors: true,
     restart_reads_votes: true,
 };
 const UNAIDED: Design = Design { word: false, ..DESIGN };
@@ -46,6 +47,10 @@ const VOTES: Faults = Faults { single_votes: true, ..IMAGES };
 
 const fn rules(check: Check, design: Design, faults: Faults) -> Rules {
     Rules { n: 0, cheats: 0, check, design, faults }
+}
+
+const fn true_folders(after_opening: bool, run_files_are_deleted: bool) -> Check {
+    TrueFolders { after_opening, run_files_are_deleted }
 }
 
 const fn call(roll_call: RollCall, design: Design) -> Design {
@@ -81,6 +86,8 @@ const CASES: &[(&str, Rules, Sizes)] = &[
     ("H13 or if f+1 are open", rules(ReturnsWarm, UNAIDED, IMAGES), CHEATS),
     ("H14 and else on operators' true words", rules(ReturnsCold, DESIGN, IMAGES), CHEATS),
     ("H15 images of all: a restart keeps each receipt that has its rows", rules(Restart, ROWS_ONLY, WITH_ROWS), FOUR),
+    ("H16 true folders reopen the mint after copies have waited", rules(true_folders(false, false), UNAIDED, IMAGES), FOUR),
+    ("H17 or have opened and stored no row, if the run files are deleted", rules(true_folders(true, true), Design { stores_rows: false, ..UNAIDED }, IMAGES), FOUR),
 
     ("W01 a roll call of any t-1 peers", rules(OneTrueDisk, call(RollCall::AnyQuorum, SMALL), IMAGES), BOTH_HONEST),
     ("W02 a cold roll call of all but one", rules(OneTrueDisk, call(RollCall::AllButOne, SMALL), IMAGES), SEVEN),
@@ -95,6 +102,8 @@ const CASES: &[(&str, Rules, Sizes)] = &[
     ("W11 the run file names only answers", rules(Votes, Design { run_file_names_votes: false, ..call(RollCall::Never, DESIGN) }, VOTES), HONEST),
     ("W12 a start on a run file takes its row unchecked", rules(Receipt, Design { checks_last_row: false, ..UNAIDED }, Faults { backups: false, images: false, ..RESUMED }), HONEST),
     ("W13 a restart overlooks the votes in the rows", rules(Restart, Design { restart_reads_votes: false, ..ROWS_ONLY }, WITH_ROWS), HONEST),
+    ("W14 a true folder that comes back is taken for a copy", rules(true_folders(false, false), Design { true_folders_keep_anchors: false, ..UNAIDED }, IMAGES), CHEAT),
+    ("W15 true folders meet the run files of copies that have opened", rules(true_folders(true, false), UNAIDED, IMAGES), CHEAT),
 
     ("L01 every signer goes back, and the reserve has no row", rules(Receipt, DESIGN, IMAGES), HONEST),
     ("L02 a cheat helps f images, and the reserve has no row", rules(OneTrueDisk, DESIGN, IMAGES), CHEAT),
@@ -102,12 +111,13 @@ const CASES: &[(&str, Rules, Sizes)] = &[
     ("L04 f+1 snapshots with memory, and the reserve is away", rules(Receipt, DESIGN, Faults { snapshots: true, ..WITH_ROWS }), HONEST),
     ("L05 a vote that nobody saved is forgotten in a roll call", rules(Votes, DESIGN, VOTES), HONEST),
     ("L06 after a joint reboot, one silent guardian makes operators necessary", rules(ReturnsCold, UNAIDED, IMAGES), CHEAT),
+    ("L07 a copy that has opened stores a vote which the true folder lacks", rules(true_folders(true, true), UNAIDED, IMAGES), CHEAT),
 ];
 
 /// With four honest guardians, or seven, these take more than 100,000 states.
 const LARGE: &[&str] = &[
-    "H01", "H02", "H04", "H05", "H08", "H09", "H10", "H11", "H12", "H15", "W05", "W08", "W09",
-    "W10", "W12", "L01", "L03", "L04",
+    "H01", "H02", "H04", "H05", "H08", "H09", "H10", "H11", "H12", "H15", "H16", "H17", "W05",
+    "W08", "W09", "W10", "W12", "L01", "L03", "L04",
 ];
 
 pub fn cases() -> Vec<Case> {

@@ -34,9 +34,8 @@ impl Model for Rules {
     fn steps(&self, state: &State, out: Out) {
         let out = &mut |label, next| {
             let next = self.tidy(next);
-            let faulty = self.count(&next, |it| it.went_back) + self.cheats;
             let is_over = next.all_forgot && self.check == Check::OneTrueDisk;
-            if !is_over && (!self.stays_within_f() || faulty <= self.f()) {
+            if !is_over && (!self.stays_within_f() || self.is_within_f(&next)) {
                 out(label, next);
             }
         };
@@ -74,8 +73,10 @@ impl Model for Rules {
             Check::Restart => (state.has_receipt && self.restart_may_lack_x(state))
                 .then_some("the next era lacks X, and nobody has accepted a risk"),
             Check::ReturnsWarm if !is_warm => None,
-            check => (!self.returns(*state, check == Check::Returns))
-                .then_some("fewer than t guardians ever open"),
+            Check::TrueFolders { .. } if !self.is_within_f(state) => None,
+            check => (!self
+                .returns(*state, matches!(check, Check::Returns | Check::TrueFolders { .. })))
+            .then_some("fewer than t guardians ever open"),
         }
     }
 
@@ -110,8 +111,15 @@ impl Rules {
         self.count(state, is) + self.cheats >= self.t()
     }
 
+    fn is_within_f(&self, state: &State) -> bool {
+        self.count(state, |it| it.went_back) + self.cheats <= self.f()
+    }
+
     fn stays_within_f(&self) -> bool {
-        !matches!(self.check, Check::Receipt | Check::OneTrueDisk | Check::Votes | Check::Restart)
+        matches!(
+            self.check,
+            Check::WithinF | Check::Returns | Check::ReturnsWarm | Check::ReturnsCold
+        )
     }
 
     /// Whether t guardians open once faults have stopped, and the reserve is up.
@@ -137,7 +145,8 @@ impl Rules {
     fn tidy(&self, mut state: State) -> State {
         state.is_final |= self.is_quorum(&state, |it| it.has_voted);
         state.has_receipt |= self.is_quorum(&state, |it| it.has_signed);
-        state.has_receipt &= !self.stays_within_f() && self.check != Check::Votes;
+        state.has_receipt &= !self.stays_within_f()
+            && !matches!(self.check, Check::Votes | Check::TrueFolders { .. });
         state.all_forgot |= self.check == Check::OneTrueDisk
             && state.has_receipt
             && self.count(&state, |it| it.folder == Applied) == 0;
@@ -151,7 +160,12 @@ impl Rules {
             it.run_file.take_if(|_| !self.design.run_file || it.is_copy);
             it.has_voted &= self.check == Check::Votes || !state.is_final;
             it.has_signed &= !state.has_receipt;
-            it.went_back &= self.stays_within_f() || self.design.word;
+            if let Check::TrueFolders { after_opening, .. } = self.check {
+                it.true_folder.take_if(|_| !it.went_back || it.is_open && !after_opening);
+            } else {
+                it.went_back &= self.stays_within_f() || self.design.word;
+                it.true_folder = None;
+            }
         }
         state
     }

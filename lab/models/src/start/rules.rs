@@ -18,6 +18,12 @@ pub enum Check {
     ReturnsWarm,
     /// The same with cheats silent, whoever is open.
     ReturnsCold,
+    /// Any number go back and run. Once all but f have their true folders again, t guardians open.
+    TrueFolders {
+        /// Else a true folder returns only in place of one that has been waiting all along.
+        after_opening: bool,
+        run_files_are_deleted: bool,
+    },
     /// Operators who accept no risk never restart the mint without a receipt's block.
     Restart,
 }
@@ -63,6 +69,8 @@ pub struct Design {
     pub word: bool,
     pub word_is_in_the_folder: bool,
     pub backups_have_anchors: bool,
+    /// A true folder that is put back is still taken for the original.
+    pub true_folders_keep_anchors: bool,
     pub restart_reads_votes: bool,
 }
 

@@ -26,6 +26,8 @@ pub struct Guardian {
     pub has_voted: bool,
     pub has_signed: bool,
     pub went_back: bool,
+    /// The folder that it had before it went back, while that is set aside.
+    pub true_folder: Option<Step>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -59,6 +61,7 @@ impl std::hash::Hash for State {
             let run_file = it.run_file.map_or(4, |it| it as u128);
             bits = bits << 9 | run_file << 6 | (it.folder as u128) << 4 | (it.row as u128) << 2;
             bits |= it.known_row as u128;
+            bits = bits << 3 | it.true_folder.map_or(4, |it| it as u128);
             let flags = [it.is_copy, it.is_open, it.has_voted, it.has_signed, it.went_back];
             bits = flags.into_iter().fold(bits, |bits, it| bits << 1 | u128::from(it));
         }

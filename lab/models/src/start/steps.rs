@@ -4,7 +4,7 @@ use harbormint_recovery::freshness::FreshnessSource;
 
 use super::{
     Out,
-    rules::Rules,
+    rules::{Check, Rules},
     state::{Guardian, Label, State, Step::*, members},
 };
 
@@ -112,6 +112,16 @@ impl Rules {
         let killed = Guardian { is_open: false, ..me };
         out("is killed", killed);
         out("reboots", Guardian { run_file: None, ..killed });
+        if let (Some(folder), Check::TrueFolders { run_files_are_deleted, .. }) =
+            (me.true_folder, self.check)
+        {
+            let is_copy = !self.design.true_folders_keep_anchors;
+            let run_file = me.run_file.filter(|_| !run_files_are_deleted);
+            let whole = Guardian { folder, is_copy, run_file, went_back: false, ..killed };
+            out("gets its true folder back", whole);
+        }
+        let true_folder = if me.went_back { me.true_folder } else { Some(me.folder) };
+        let killed = Guardian { true_folder, ..killed };
         for folder in [Nothing, Notarized, Voted] {
             let existed = folder != Notarized || self.design.row_at == Notarized;
             if !existed || folder >= me.folder {
