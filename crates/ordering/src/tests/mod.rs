@@ -29,6 +29,7 @@ mod stragglers;
 mod thaws;
 mod vouching;
 mod waiting;
+mod wide_cheats;
 mod wide_lanes;
 mod window;
 mod world;
