@@ -308,6 +308,18 @@ fn they_frame_nobody() {
     assert_eq!(mint.convicted(Proof::FalseOutcome { lie, truth }), None);
 }
 
+/// A limit of the design: such a program holds just what it would if nobody had left.
+#[test]
+fn t_former_guardians_deceive_only_a_program_that_has_not_heard_of_the_seating() {
+    let mint = Mint::new();
+    let fact = Acceptance { id: RequestId([1; 32]), position: MARK.position, payout: None };
+    let receipt = mint.certify(&mint.former_quorum(), fact);
+    let frame = mint.outvoted(&mint.founders(&[5])[0], &mint.gang());
+    let is_deceived =
+        |known: &Federation| [receipt.verify(known), frame.culprit(known) == Some(GuardianId(5))];
+    assert_eq!(mint.stale_and_current().map(is_deceived), [[true; 2], [false; 2]]);
+}
+
 #[test]
 fn the_leavers_lie_convicts_its_key_and_not_the_newcomer() {
     let mint = Mint::new();
