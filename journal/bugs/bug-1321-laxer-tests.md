@@ -1,20 +1,53 @@
-# Bug 1321: ten checks have become laxer, or fail by chance
+# Bug 1321: checks that had become laxer, or failed by chance
 
-**Open.** Separate reviews of the changed tests found these. None is a fault of the product, but each could hide one.
+**Open in part.** Separate reviews of the changed tests found these. None is a fault of the product, but each could hide one.
 
-| check | what it no longer checks, or how it fails | found in |
+## What is left
+
+| check | how it fails | why it stays |
 |---|---|---|
-| the workload `together` | It kills one gateway fewer, and none in its power cuts. Guardian 1 stops cheating 36 s before it is replaced. | [a review](../review-of-the-last-changes.md#the-changed-tests) |
-| simulated changes of size | Since a seed failed, they may replace a silent cheat, and have 120 s for each step. | the same |
-| the history's checker in Rust | It takes a refusal with f+1 signers, and any roster's signature at any time. | the same, and [another](../review-of-the-handover.md) |
-| the mirror's tests | Two got `unpinned` at a load of 450, while ordering stalled. None has a cheat, pruning or load. | [the mirror](../mirror.md) |
-| the simulator | Its members retry `UnattestedDeposit` after any amendment. It excuses a double vote after any unnoticed rollback. Only 400 of 5,000 seeds ran for 0.5. | [a review](../review-of-the-handover.md), [bug 4](bug-04-missed-rollback.md) |
-| the model of a start, and the probe | The model does not check that true folders return after copies have run. The probe reboots them, where it killed them. | [a review](../tests-changed-by-the-redesigns.md) |
-| ordering's cheats | Lanes may grow to 64 MiB, but cheats meet only windows of 8. `wide_lanes` runs at 60 ms for 40. | the same, and [another](../review-of-the-new-pipeline.md) |
-| `many.rs`, and the store | One test does not check that the payee has its 150, and one finds no finished wage. None gives up an `advance` halfway. | [two](../review-of-the-bank-and-upgrades.md) [reviews](../review-of-the-faster-mint.md) |
-| the package | No test reads `gateway.toml` or `web-wallet.toml`. The units never ran under systemd, nor the release workflow at all. | [a review](../review-of-the-last-changes.md#the-changed-tests) |
-| the probe and the campaigns | On a busy machine `old_disks`, `mixtures`, `stuffing_leader`, `pruning_past_cheats`, `rollbacks` and the rule on `/ready` fail. An assertion of `lost_history` is too narrow. | [the runs](../runs/promise-checks.md) |
+| the probe's `stuffing_leader` | On a busy machine it does not end. | Its cheat must keep a term for seven minutes, with a timeout of 250 ms that no option changes. Ordering's `lures::` check the same bound in simulated time. |
+| the campaign `rollbacks` | On a busy machine, requests are open after the 60 s for healing. | The generator itself is then seconds late. A longer time would be a looser limit. |
+| the probe's `halt_and_back`, `halt_on_a_members_receipt` | The true folders wait if the backups have ordered a block. | That is the product: [bug 1242](bug-1242-true-folders-stay-closed.md). |
+| the package | The units never ran under systemd, nor the release workflow at all. | Neither can run here. |
 
-The benchmark has a fault of its own, beside [one that is mended](bug-1400-strangers-take-all-files.md). Its operators run `amend propose` once and ignore its status, so one refusal leaves a seat empty.
+**No test** is expected to fail for these.
 
-**No test** is expected to fail for these. The cure for each is a stricter test.
+## Strict again
+
+| check | what it had missed | now |
+|---|---|---|
+| the workload `together` | Gateway 1 no longer died with the reserve. Nothing checked that gateways die in a power cut. Guardian 1 stopped cheating 36 s before it was replaced. | All three are back. |
+| the benchmark's operators | They ran `amend propose` once, and ignored its status. | [Bug 1560](bug-1560-operators-ignore-a-failure.md). |
+| the history's checker in Rust | It took a refusal with f+1 signers, and any roster's signature at any time. | Every certificate needs t signers of one roster. A receipt or deposit after a handover needs the new one. `history::leavers` has a doctored record for each. |
+| simulated changes of size | Each step had 120 s. | All steps share 120 s, which begin anew only when a cheat has had to be replaced first. See also [bug 1561](bug-1561-simulated-operators-wait-for-a-cheat.md). |
+| simulated rollbacks | Any double vote was excused after one that went unnoticed. | One of the two votes must have been lost with the disk, and at most f honest peers may have saved a lost vote. That is the rule of ordering's chaos test. |
+| the model of a start | It did not check that true folders return. | H16 and H17 do. W15 shows why operators delete the run files once copies have opened, and L07 that a copy's stored vote can still hold them back. |
+| the probe's true folders | It always rebooted them. | It only kills them where the backups have never opened. |
+| the probe's `restart_without_history` | It tried no restart before the seal. | It tries three. |
+| ordering's cheats | They met only windows of 8 MiB. | `wide_cheats::` has a flood, a censor and an invalid batch in lanes that may grow to 64. |
+
+`wide_lanes` keeps its 60 ms, since at 40 the narrow window does not bind, and it would compare nothing.
+The store's `an_advance_that_is_given_up_at_any_moment_…` and `a_gateway_and_a_web_wallet_serve_with_the_packages_options` close two more gaps.
+
+## Failures by chance, and their causes
+
+| check | cause | now |
+|---|---|---|
+| the rule "at rest" in `old_disks` and `mixtures` | It judged readings while other members still redeemed. | The members wait for each other, and for the last payout. From 1 s later, each guardian must have every receipt. |
+| `pruning_past_cheats` | Epochs end by their blocks, and none was made while its traffic waited for the last answers of each second. | Four more members keep reissuing. The limit is still 90 s. |
+| the rule on `/ready` | It blamed a mint that had just opened, before any request could reach it. | The 5 s begin anew when a quorum is back after 3 s or more. This excuses more than before, but only in those 5 s. |
+| `lost_history` | It demanded that one guardian wait at the gate, although all may notice their rollback instead. | Each must still wait for one of those two reasons, and answer nobody. The run prints how many gave each. |
+
+The first two failed only at load averages of 185 to 500, which we did not bring about again. So that these were their only causes is an inference.
+
+## Runs of `together`
+
+These are release builds, with the stricter workload and the earlier operators. The machine has 32 cores.
+
+| seed | load average at the end | result |
+|---|--:|---|
+| 1728663589, which had once failed | 134 | kept |
+| 4177627852 | 136 | kept |
+| 1962745032 | 120 | kept |
+| 49536439 | 105 | kept |

@@ -151,12 +151,14 @@ class Forger:
         answers = [said + self.attest(said, it) for it in range(self.federation.n)]
         self.add_fetched(f"http://gateway/{path}", nonce + listed([key]), listed(answers))
 
-    def add_report(self, position: int, outstanding: int, closed_keysets: int = 0, suffix=".probe"):
+    def add_report(
+        self, position: int, outstanding: int, closed_keysets: int = 0, suffix=".probe", by=HONEST
+    ):
         nonce = secrets.token_bytes(32)
         report = U64(position) + bytes(48) + outstanding.to_bytes(16, "little")
         report += U64(closed_keysets) + bytes(8 + 32 + 16 + 1) + U64(0) + bytes(1)
-        signed = self.keys[HONEST].sign(to_sign(H("report", self.federation.id + nonce + report)))
-        url = f"{self.federation.urls[HONEST]}/report/{nonce.hex()}"
+        signed = self.keys[by].sign(to_sign(H("report", self.federation.id + nonce + report)))
+        url = f"{self.federation.urls[by]}/report/{nonce.hex()}"
         self.add_fetched(url, None, report + signed.signature, suffix)
 
 

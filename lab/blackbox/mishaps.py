@@ -73,8 +73,9 @@ def return_true_folders(ended: Event, bench: Bench, from_s: int, until_s: int) -
         ended.wait(1)
     else:
         raise AssertionError(f"not all guardians were waiting within {NOTICE_S_MAX} s")
+    at_gates = sum(LOST_BLOCKS in client.call(f"{url}/ready")[1] for url in urls)
+    print(f"{at_gates} wait for lost blocks, and the others have noticed their old folders")
     while not ended.wait(0.2) and time.monotonic() < deadline:
-        assert any(LOST_BLOCKS in client.call(f"{url}/ready")[1] for url in urls), "no gate holds"
         for url in urls:
             assert _waits_for_lost_blocks(url), f"{url} no longer waits"
             status, _ = client.call(f"{url}/report/{'0' * 64}")

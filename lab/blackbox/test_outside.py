@@ -3,6 +3,7 @@
 import json
 import os
 import tempfile
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -36,7 +37,7 @@ MAY_HAVE_NO_CASE = (
 
 
 def setUpModule():
-    global scratch, original, keys
+    global scratch, original, keys, watched_until
     scratch = Path(unittest.enterModuleContext(tempfile.TemporaryDirectory()))
     original = scratch / "record"
     workload = ROOT / "workloads/promises/quick.toml"
@@ -44,7 +45,7 @@ def setUpModule():
     with bench.running(PROGRAM, workload, scratch, *options) as running:
         with probe.watching(original):
             assert running.wait_for_end_of_run(), "the bench did not finish its run"
-        part = running.part
+        part, watched_until = running.part, time.monotonic()
         with ThreadPoolExecutor() as pool:
             probe.revisit(part, pool)
         probe.visit(part)
@@ -319,10 +320,26 @@ class DoctoredRecord(unittest.TestCase):
         self.forger.add(Kind.FETCHED, ready, ".watch")
         self.assert_broken("calls the mint ready")
 
-    def test_5_ready_while_requests_wait(self):
+    def keep_up_the_load(self) -> None:
         sent = bytes([Kind.SENT]) + self.forger.first(Kind.SENT).raw
         load = b"".join(U64(second * 1_000_000) + sent for second in range(3600))
         (self.forger.part.folder / "load.events").write_bytes(load)
+
+    def test_5_ready_after_an_outage_but_only_for_5_s(self):
+        self.keep_up_the_load()
+        time.sleep(max(0, watched_until + 7 - time.monotonic()))
+        url, rule = f"{self.forger.federation.urls[HONEST]}/ready", "only if the ledger has moved"
+        before = self.breaches(rule)
+        for guardian in range(5):
+            self.forger.add_report(self.forger.end, 0, suffix=".watch", by=guardian)
+        opened_us = now_us()
+        for later_us in 0, 7_000_000:
+            ready = client.fetched(opened_us + later_us, url, None, 200, b"")
+            self.forger.add(Kind.FETCHED, ready, ".watch")
+        self.assertEqual(self.breaches(rule), before + 1)
+
+    def test_5_ready_while_requests_wait(self):
+        self.keep_up_the_load()
         url = f"{self.forger.federation.urls[HONEST]}/ready"
         ready = client.fetched(now_us() + 10_000_000, url, None, 200, b"")
         self.forger.add(Kind.FETCHED, ready, ".watch")

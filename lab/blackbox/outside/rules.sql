@@ -273,8 +273,12 @@ GROUP BY r.guardian, r.us;
 
 -- 5: under load, an honest guardian calls the mint ready only if the ledger has moved in the last 5 s
 -- The load lasts until the generator first rests for 2 s, which the prober's clock shows to within 3 s.
+-- A mint that has had no quorum for 3 s has its 5 s anew, since no request could reach it meanwhile.
 WITH seen AS (FROM books WHERE clock = -1),
-moves AS (SELECT min(us) AS us FROM (SELECT us, max(position) OVER (ORDER BY us) AS best FROM seen) GROUP BY best),
+quorums AS (SELECT us FROM seen QUALIFY count(DISTINCT guardian) OVER (ORDER BY us RANGE 1_000_000 PRECEDING)
+            >= (SELECT max(guardians - f) FROM openings)),
+moves AS (SELECT min(us) AS us FROM (SELECT us, max(position) OVER (ORDER BY us) AS best FROM seen) GROUP BY best
+          UNION SELECT us FROM quorums QUALIFY us > lag(us) OVER (ORDER BY us) + 3_000_000),
 rests AS (SELECT us FROM sent WHERE clock = 0 QUALIFY lead(us, 1, us + 2_000_001) OVER (ORDER BY us) > us + 2_000_000)
 SELECT guardian, r.us, r.asked_us - m.us AS still_us, still_us <= 6_000_000 AS kept
 FROM readies r ASOF JOIN moves m ON r.us + 1_000_000 >= m.us

@@ -4,6 +4,7 @@ import asyncio
 import shutil
 from asyncio import sleep
 
+from recovery_scenes import load
 from scenes import checkpoints_agree, quantile, told, two_cheat
 from stage import EVERYONE, NEVER, TINY, scene
 from wire import get_json
@@ -121,7 +122,10 @@ async def pruning_past_cheats(s):
             await s.traffic(1, 30)
             return await certified() >= goal
 
-        s.ok(36, "checkpoints are certified while two cheat", await s.until(reached, 90), what)
+        # Epochs end by their blocks, and none is made while `traffic` waits for its last answers.
+        async with load(s):
+            is_reached = await s.until(reached, 90)
+        s.ok(36, "checkpoints are certified while two cheat", is_reached, what)
         await sleep(2)
         await checkpoints_agree(s, honest)
         return held

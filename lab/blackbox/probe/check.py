@@ -457,6 +457,8 @@ def judge(x, curves=10**9):
         floor((t, p) for t, session, _, by, p in x.said if by == g and session != N)
         for g in range(N)
     ]
+    # Every request has its outcome, and every payout is acknowledged.
+    rest = float("inf") if x.halted else e["rest"][0][0]
     twins = [(a, b) for name, a, b in e["fault"] if name == "twins"]
     for t, _session, s, g, _ in x.said:
         if s.kind < CHECKED:
@@ -476,11 +478,11 @@ def judge(x, curves=10**9):
                 )
             ]
         whole(28, "a reading is the ledger at its position", not wrong, g, p, len(wrong), t)
-        if t > audit:
+        if t > rest and x.asked[s.about] > rest + 1:
             ok(
                 5,
                 "at rest, each guardian alone has the whole ledger",
-                not wrong and p >= newest_receipt(x.asked[s.about] - 1),
+                not wrong and p >= newest_receipt(float("inf")),
                 g,
             )
         if g != x.bad or not any(a < t < b for a, b in twins):
@@ -695,6 +697,11 @@ def doctorings(x):
         "a spent note reads as unspent",
         say(reading._replace(body=(p, [(n, 0) for n, _ in reading.body[1]]))),
     )
+    last = max(x.asked, key=x.asked.get)
+    behind = reading._replace(
+        about=last, body=(max(it.body[0] for it in accepted.values()) - 1, [])
+    )
+    yield 5, "a guardian is behind at rest", say(behind, t=x.asked[last])
     yield 28, "a guardian answers from an old state", say(reading._replace(body=(1, [])))
     yield (
         6,

@@ -62,9 +62,9 @@ async def all_halt(s, what, guardians=EVERYONE):
     return s.ok(33, "guardians halt on a receipt that they lack", await s.until(halted, 45), what)
 
 
-def start_true_folders(s, restored=EVERYONE, empty=()) -> None:
-    """The guide has operators delete the run files first."""
-    s.rig.reboot(*EVERYONE)
+def start_true_folders(s, restored=EVERYONE, empty=(), have_opened=True) -> None:
+    """If the backups have opened, the guide has operators delete the run files first."""
+    (s.rig.reboot if have_opened else s.rig.kill)(*EVERYONE)
     for g in restored:
         shutil.rmtree(s.rig.data(g))
         os.rename(s.rig.data(g) + "-true", s.rig.data(g))
@@ -73,8 +73,8 @@ def start_true_folders(s, restored=EVERYONE, empty=()) -> None:
     s.rig.start(*EVERYONE)
 
 
-async def way_back(s, what, restored=EVERYONE, empty=()):
-    start_true_folders(s, restored, empty)
+async def way_back(s, what, restored=EVERYONE, empty=(), have_opened=True):
+    start_true_folders(s, restored, empty, have_opened)
     stuck = {g: s.rig.last_words(g)[-1][-200:] for g in await s.rig.unready(within=60)}
     if not s.ok(33, "with the true folders back, all go live", not stuck, what, stuck):
         return False
@@ -161,7 +161,10 @@ async def some_from_backups(s, count):
     what = f"{count} from backups"
     _, halted = await asyncio.gather(s.denies_nothing(33, what), s.tells_the_truth(what))
     s.note(f"{what}: the mint {'halted' if halted else 'went on'}")
-    await (way_back(s, what, restored) if halted else s.ledger_is_whole(33, what))
+    if halted:
+        await way_back(s, what, restored, have_opened=False)
+    else:
+        await s.ledger_is_whole(33, what)
 
 
 @scene(epochs=TINY)

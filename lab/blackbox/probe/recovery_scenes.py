@@ -117,7 +117,7 @@ async def backups_under_load(s):
             await s.ledger_is_whole(33, what)
             for g in restored:
                 shutil.rmtree(s.rig.data(g) + "-true")
-        elif not await way_back(s, what, restored):
+        elif not await way_back(s, what, restored, have_opened=False):
             return
 
 
@@ -172,7 +172,7 @@ async def signed_restarts(s):
     gateways_forget(s)
     restore(s)
     await s.denies_nothing(1, what := "backups of the first era")
-    await way_back(s, what)
+    await way_back(s, what, have_opened=False)
 
 
 @scene(epochs=TINY, limit=600)
@@ -187,6 +187,11 @@ async def restart_without_history(s):
     gateways_forget(s)
     restore(s)
     await sleep(5)
+    for option in [], ["--accept-risk"], ["--accept-loss"]:
+        tries = (recover(s, g, "restart", 0, *option) for g in EVERYONE)
+        for code, said in await asyncio.gather(*tries):
+            is_refused = code and "seal" in said
+            s.ok(33, "nobody restarts before the seal", is_refused, option, said[-200:])
     await s.denies_nothing(1, "backups that are not sealed yet", 5)
     if not await approve(s, EVERYONE, "seal", 0):
         return
