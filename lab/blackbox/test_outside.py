@@ -331,7 +331,7 @@ class DoctoredRecord(unittest.TestCase):
         url, rule = f"{self.forger.federation.urls[HONEST]}/ready", "only if the ledger has moved"
         before = self.breaches(rule)
         for guardian in range(5):
-            self.forger.add_report(self.forger.end, 0, suffix=".watch", by=guardian)
+            self.forger.add_report(0, 0, suffix=".watch", by=guardian)
         opened_us = now_us()
         for later_us in 0, 7_000_000:
             ready = client.fetched(opened_us + later_us, url, None, 200, b"")
