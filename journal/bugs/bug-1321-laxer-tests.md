@@ -8,6 +8,7 @@
 |---|---|---|
 | the probe's `stuffing_leader` | On a busy machine it does not end. | Its cheat must keep a term for seven minutes, with a timeout of 250 ms that no option changes. Ordering's `lures::` check the same bound in simulated time. |
 | the campaign `rollbacks` | On a busy machine, requests are open after the 60 s for healing. | The generator itself is then seconds late. A longer time would be a looser limit. |
+| the campaign `together` | On a very busy machine its own power cut can fail, and the reserve then stays dead. | See the last run below. |
 | the probe's `halt_and_back`, `halt_on_a_members_receipt` | The true folders wait if the backups have ordered a block. | That is the product: [bug 1242](bug-1242-true-folders-stay-closed.md). |
 | the package | The units never ran under systemd, nor the release workflow at all. | Neither can run here. |
 
@@ -39,7 +40,7 @@ The store's `an_advance_that_is_given_up_at_any_moment_…` and `a_gateway_and_a
 | the rule on `/ready` | It blamed a mint that had just opened, before any request could reach it. | The 5 s begin anew when a quorum is back after 3 s or more. This excuses more than before, but only in those 5 s. |
 | `lost_history` | It demanded that one guardian wait at the gate, although all may notice their rollback instead. | Each must still wait for one of those two reasons, and answer nobody. The run prints how many gave each. |
 
-The first two failed only at load averages of 185 to 500, which we did not bring about again. So that these were their only causes is an inference.
+`pruning_past_cheats` and `mixtures` were then kept once at load averages of 350 to 650, and `lost_history` once with all seven noticing their rollback. Such a run does not try the gate.
 
 ## Runs of `together`
 
@@ -51,3 +52,7 @@ These are release builds, with the stricter workload and the earlier operators. 
 | 4177627852 | 136 | kept |
 | 1962745032 | 120 | kept |
 | 49536439 | 105 | kept |
+
+A fifth run had the first seed, the new operators and a debug build, at a load average of about 600. **It failed.** The campaign killed the reserve for the cut at second 178, and stopped before it had deleted the run files or started the reserve again.
+With no reserve, the replacement was not seated, 2,248 requests stayed unanswered, and the benchmark counted 10,051 wrong answers, most of them for want of the reserve's journal. No note was spent twice.
+We ended the outside checker after ten minutes, and so lost the campaign's error. The earlier cuts had ended up to 7 s late, so we suspect that the guardians were back before their disks. That is not shown.

@@ -177,6 +177,8 @@ def _noting(failures: list[str]) -> Iterator[None]:
     try:
         yield
     except Exception:
+        # Judging the record of such a run can take very long, so the cause is shown at once.
+        traceback.print_exc()
         failures.append(traceback.format_exc())
 
 
