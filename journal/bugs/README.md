@@ -148,7 +148,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [228](bug-228-audit-without-unit.md): the audit showed 50.00 EUR as 5000.
 - [229](bug-229-carried-shown-as-waiting.md): `amend` said that a carried amendment still lacked an approval.
 - [230](bug-230-rejected-transfer-is-made.md): a rejected transfer can be made later.
-- [231](bug-231-one-unit-fills-the-reserve.md): one unit can fill the reserve's disk. **Open.**
+- [231](bug-231-one-unit-fills-the-reserve.md): one unit could fill the reserve's disk.
 - [232](bug-232-sealed-era-gives-receipts.md): a sealed era went on giving receipts.
 - [233](bug-233-move-to-ipv6.md): a guardian that was moved to IPv6 never listened there.
 - [234](bug-234-invite-after-three-moves.md): an invite died once three guardians had moved.
@@ -259,7 +259,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [440](bug-440-gateway-unready-while-served.md): gateways failed `/ready` while the mint served.
 - [441](bug-441-cheat-claims-room.md): a cheat that claims room kept gateways ready.
 - [442](bug-442-ready-while-shares-are-withheld.md): guardians are ready while withheld shares halt the mint. It goes on as 1245.
-- [443](bug-443-survivor-and-reserve-moved.md): a signed restart finds nothing once the survivor and the reserve have both moved. **Open.**
+- [443](bug-443-survivor-and-reserve-moved.md): a signed restart found nothing once the survivor and the reserve had both moved.
 - [450](bug-450-offer-of-nothing.md): a restore's offer outlived its money.
 - [460](bug-460-copy-demoted-its-original.md): a `receive` in a backup made the original a copy.
 - [461](bug-461-overtaken-shop-payment.md): a shop's token that a restore took back read `spent`.
@@ -336,7 +336,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [680](bug-680-old-reserve-pays-a-lost-receipt.md): a reserve from before an accepted loss paid a receipt that was written off.
 - [681](bug-681-shortfall-not-exact.md): the audit stated a shortfall as exact that was not.
 - [682](bug-682-look-up-keeps-a-new-mint-closed.md): one look-up of a deposit kept a new mint closed for good.
-- [683](bug-683-repair-ignores-amendments.md): a guardian with a damaged segment ignored its own amendments. What is left is 443. **Partly mended.**
+- [683](bug-683-repair-ignores-amendments.md): a guardian with a damaged segment ignored its own amendments.
 - [684](bug-684-upgrade-stops-deposits.md): upgrading the reserve from `977a911` stopped deposits.
 - [685](bug-685-reserve-ignores-moved-file.md): the reserve ignored a federation file in which guardians had moved.
 - [700](bug-700-lost-asks-held-the-window.md): lost asks held a fetch's window for a minute each.
@@ -399,27 +399,27 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [893](bug-893-unlisted-word-strikes-a-row.md): a payroll paid a row that an unlisted word struck out.
 - [899](bug-899-one-address-one-root.md): a payee that reuses an address recognizes a payer.
 - [900](bug-900-restored-reserve-exports-again.md): a restored reserve exported a payout again.
+- [905](bug-905-cashed-cheque-is-never-swept.md): a shop calls an order paid, and lacks its money.
 - [901, 902](bug-901-restore-loses-later-entries.md): a restore lost all entries since the backup.
-- [905](bug-905-cashed-cheque-is-never-swept.md): a shop calls an order paid, and lacks its money. **Partly mended.**
 - [906](bug-906-stall-after-repaired-logs.md): no block is ordered after a log was repaired.
 - [1000](bug-1000-no-restart-after-a-change-of-guardians.md): after a change of guardians, a sealed mint could never be restarted.
 - [1001](bug-1001-gateway-drops-its-receipt.md): a restarted gateway threw its receipt away after a change of guardians.
 - [1002](bug-1002-lost-seating-strands-clients.md): a restart that lost a seating stranded every client that had followed it.
-- [1003](bug-1003-images-beside-a-newcomer.md): founders' images opened although an added guardian had later receipts. **Partly mended.**
+- [1003](bug-1003-images-beside-a-newcomer.md): founders' images opened although an added guardian had later receipts.
 - [1004](bug-1004-framed-after-a-new-reserve.md): once the reserve was replaced, honest guardians were convicted of an invalid batch.
 - [1005](bug-1005-proofs-vanish.md): true proofs vanished after a restart or a change of guardians.
 - [1006](bug-1006-audit-across-a-replacement.md): an audit that ran during a replacement called a sound mint "NOT backed".
 - [1007](bug-1007-worker-number.md): after a renumbering, a worker dialled another organization's guardian.
 - [1008](bug-1008-emptied-guardian-needs-the-reserve.md): after a change of size, an emptied guardian could not return while the reserve was down.
-- [1009](bug-1009-two-guardians-at-one-address.md): a guardian was seated at another guardian's address. **Partly mended.**
-- [1010](bug-1010-lost-era-file-after-a-replacement.md): after a replacement, a guardian that had lost `state/` could not start. **Partly mended.**
+- [1009](bug-1009-two-guardians-at-one-address.md): a guardian was seated at another guardian's address.
+- [1010](bug-1010-lost-era-file-after-a-replacement.md): after a replacement, a guardian that had lost `state/` could not start.
 - [1011](bug-1011-new-invite-has-no-gateway.md): the invite that followed a change of guardians had no gateway.
 - [1012](bug-1012-gateway-drops-needed-links.md): a gateway dropped the links that its receipt needed, and served disk images.
 - [1013](bug-1013-seating-dropped-without-restart.md): a wallet dropped a seating that no restart had lost. **Partly mended.**
 - [1014](bug-1014-distant-guardian-strands-clients.md): one distant guardian stranded clients after a restart had lost a replacement.
 - [1015](bug-1015-newcomer-not-heard.md): images opened beside a running newcomer, if the reserve's machine had been silent.
 - [1016](bug-1016-gateway-overwrites-its-proof.md): members who wait at a gateway erase its proof of a lost replacement.
-- [1017](bug-1017-earlier-restart.md): a client takes a restart from before a seating for the one that has lost it. **Partly mended.**
+- [1017](bug-1017-earlier-restart.md): a client took a restart from before a seating for the one that had lost it. **Partly mended.**
 - [1018](bug-1018-too-few-stayers.md): after a restart has lost a replacement, clients need every guardian who stayed. **Partly mended.**
 - [1019](bug-1019-made-up-seatings.md): former guardians could fill a guardian's memory with made-up rosters.
 - [1030](bug-1030-image-erases-confirmed-records.md): a disk image erased confirmed records, from the mirror too.
@@ -435,11 +435,11 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1040](bug-1040-restore-misses-moved-guardians.md): a restore missed guardians that had moved, and advised `--accept-loss`.
 - [1041](bug-1041-entries-made-alone.md): entries that were made alone passed for confirmed, and reached no guardian. **Partly mended.**
 - [1042](bug-1042-books-of-a-restored-folder.md): the keeper could not read a restored folder's books before confirming it.
-- [1043](bug-1043-restore-asks-the-former-witness.md): a restore asked only the former witness, and called itself whole. **Partly mended.**
+- [1043](bug-1043-restore-asks-the-former-witness.md): a restore asked only the former witness, and called itself whole.
 - [1044](bug-1044-export-made-alone.md): an image exported again what the reserve had exported alone.
 - [1045](bug-1045-refused-credit-forks-the-log.md): a refused credit forked the log of an outdated folder.
 - [1046](bug-1046-one-payee-holds-up-all.md): one stranger's payee kept all members from their references.
-- [1047](bug-1047-free-lines-in-the-journal.md): a stranger's enrolments grow the journal, even with a fee. **Open.**
+- [1047](bug-1047-free-lines-in-the-journal.md): a stranger's enrolments grow the journal, even with a fee. **Partly mended.**
 - [1048](bug-1048-drawer-from-before-the-upgrade.md): an undo from an earlier drawer lowers the drawer of a teller of 0.5.
 - [1060](bug-1060-reversal-is-credited.md): a reversed transfer was credited, once or twice.
 - [1061](bug-1061-batch-goes-to-one-member.md): a batch went to one member, or lost all its payers.
@@ -471,19 +471,19 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1095](bug-1095-statement-leaves-money-out.md): after a restore, the shop's statement does not add up.
 - [1096](bug-1096-shops-pages-count-cents.md): by its manual, a shop sells at a hundredth of its prices.
 - [1097](bug-1097-till-reads-older-sales.md): a till's key reads older sales.
-- [1098](bug-1098-shop-answers-from-an-old-image.md): a shop on an old disk image takes a removed key, and answers from its old state. **Partly mended.**
+- [1098](bug-1098-shop-answers-from-an-old-image.md): a shop on an old disk image takes a removed key, and answers from its old state.
 - [1099](bug-1099-payroll-misses-a-row-behind-a-gap.md): on a restored wallet, a payroll pays a row twice.
-- [1100](bug-1100-replaced-webhook-secret-comes-back.md): a restored shop signs its webhooks with a secret that was replaced. **Open.**
-- [1101](bug-1101-cancelled-order-is-open-after-a-restore.md): after a restore, a cancelled order takes money, and a removed code sells. **Partly mended.**
-- [1102](bug-1102-refund-that-was-taken-back-stays-done.md): a refund that the owner has taken back stays `done`. **Open.**
-- [1103](bug-1103-slips-of-the-shops-queues.md): transfers wait for each other, pauses add up, and two shops share an event's id. **Partly mended.**
+- [1100](bug-1100-replaced-webhook-secret-comes-back.md): a restored shop signs its webhooks with a secret that was replaced.
+- [1101](bug-1101-cancelled-order-is-open-after-a-restore.md): after a restore, a cancelled order takes money, and a removed code sells.
+- [1102](bug-1102-refund-that-was-taken-back-stays-done.md): a refund that the owner has taken back stays `done`.
+- [1103](bug-1103-slips-of-the-shops-queues.md): transfers wait for each other, pauses add up, and two shops share an event's id.
 - [1104](bug-1104-image-before-a-payout.md): an image is not noticed if only a payout of notes at hand came after it.
 - [1105](bug-1105-image-before-a-restore.md): an image from before a restore is never noticed.
 - [1106](bug-1106-taken-back-refund-is-paid-anew.md): a restored shop pays a refund anew that was taken back.
-- [1107](bug-1107-refund-passes-for-another-order.md): after a restore, one order's refund passes for another's. **Partly mended.**
+- [1107](bug-1107-refund-passes-for-another-order.md): after a restore, one order's refund passes for another's.
 - [1108](bug-1108-image-before-a-whole-payout.md): an image from before a payout of the whole balance is not noticed.
 - [1109](bug-1109-refused-payout-is-paid-after-a-restore.md): a payout that an empty shop has refused is paid when it is repeated after a restore.
-- [1110](bug-1110-void-key-while-an-image-starts.md): a removed API key works while an image waits for the mint. **Partly mended.**
+- [1110](bug-1110-void-key-while-an-image-starts.md): a removed API key works while an image waits for the mint.
 - [1111](bug-1111-one-payout-holds-refunds-up.md): one payout that waits for the reserve holds each refund up.
 - [1120](bug-1120-half-paid-transfer.md): a half-paid transfer says that it has paid nothing.
 - [1121](bug-1121-repeat-says-never-paid.md): a key's repeat says that nothing was paid.
@@ -497,12 +497,12 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1129](bug-1129-named-gateway-is-passed.md): a payment goes past a gateway that is named.
 - [1130](bug-1130-deposit-prints-two-objects.md): `deposit --wait --json` prints two objects.
 - [1131](bug-1131-too-many-notes-to-pay.md): the library cannot pay an amount that takes over about 7,500 notes.
-- [1132](bug-1132-update-outgrows-its-readers.md): after many rotations, a mint update no longer helps an offline payee. **Partly mended.**
+- [1132](bug-1132-update-outgrows-its-readers.md): after many rotations, a mint update no longer helps an offline payee.
 - [1133](bug-1133-history-misses-unpaid-notes.md): the history missed notes that an overdrawn mint could not reissue.
 - [1150](bug-1150-backup-replaces-a-later-one.md): a backup replaces a later one.
 - [1151](bug-1151-shop-backup-replaces-any-file.md): `shop backup` replaces any file.
 - [1152](bug-1152-backup-misses-a-links-target.md): a backup replaces a symbolic link, and misses its target.
-- [1153](bug-1153-damaged-table-pays-more.md): a damaged table is restored as whole, and refunds 70.00 for 30.00. **Partly mended.**
+- [1153](bug-1153-damaged-table-pays-more.md): a damaged table is restored as whole, and refunds 70.00 for 30.00. **Open.**
 - [1154](bug-1154-backup-with-a-damaged-key.md): a backup succeeds with a damaged key.
 - [1155](bug-1155-restore-into-the-own-folder.md): a restore into the reserve's own folder succeeds, and the reserve never starts.
 - [1156](bug-1156-spent-fees-are-paid-out.md): fees that have covered a loss are paid out.
@@ -537,7 +537,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1237](bug-1237-disk-fills-at-once.md): a disk that filled at once ended the guardian.
 - [1238](bug-1238-certificates.md): `serve` used up its authority's limits, ignored a change of authority, and said that it was ready too soon.
 - [1239](bug-1239-open-keeps-a-stale-file.md): `setup open` printed a link that its own gateway could not serve.
-- [1240](bug-1240-power-cut-with-one-guardian-dead.md): with one guardian dead, a power cut closes the mint until operators act. **Open.**
+- [1240](bug-1240-power-cut-with-one-guardian-dead.md): with one guardian dead, a power cut closes the mint until operators act. **A limit of the design.**
 - [1241](bug-1241-roster-change-needs-the-reserve.md): a change of guardians stops all payments while the reserve is down. **Partly mended.**
 - [1242](bug-1242-true-folders-stay-closed.md): true folders stay closed after images have ordered one block. **Open.**
 - [1243](bug-1243-cheat-that-deals-last.md): a cheat that dealt last could force a new deal, again and again.
@@ -545,7 +545,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1245](bug-1245-ready-while-no-note-is-issued.md): guardians say that they are ready while no note is issued. **Open.**
 - [1246](bug-1246-lies-of-an-ended-era.md): a cheat that stamps an ended era on its lies is not named. **Open.**
 - [1247](bug-1247-only-backups-cannot-restart.md): if only backups of the guardians are left, the guide's restart cannot begin.
-- [1248](bug-1248-lost-payout-of-fees.md): after a restart has lost a payout of fees, the audit says "NOT backed" for good. **Open.**
+- [1248](bug-1248-lost-payout-of-fees.md): after a restart had lost a payout, the audit said "NOT backed" for good.
 - [1300](bug-1300-crowd-stops-a-gateway.md): a crowd brings a gateway to nothing. **Partly mended.**
 - [1301](bug-1301-questions-cap-a-gateway.md): a gateway serves at most 1,111 wallets a second.
 - [1302](bug-1302-collapse-outlasts-a-burst.md): gateways stay collapsed after a burst or a power cut. **Partly mended.**
@@ -553,7 +553,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1304](bug-1304-panic-in-quic.md): a panic in the parser of QUIC would stop a guardian. **Open.**
 - [1305](bug-1305-conversion-stops-at-a-rotten-batch.md): `recover convert` could not accept the loss of a rotten batch.
 - [1306](bug-1306-large-mint-cannot-shrink.md): a large mint soon cannot remove a guardian. **Open.**
-- [1307](bug-1307-later-guardian-cannot-move.md): a guardian that joined later cannot move while the mint is closed. **Open.**
+- [1307](bug-1307-later-guardian-cannot-move.md): a guardian that joined later could not move while the mint was closed.
 - [1309](bug-1309-fork-from-before-the-keys.md): run files can open a fork from before the block keys. **Open.**
 - [1310](bug-1310-peak-through-faults.md): 15,000 requests a second are not held through faults. **Open.**
 - [1311](bug-1311-full-size-is-unshown.md): races, a liar and a return are not shown at full size. **Open.**
@@ -567,19 +567,19 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1319](bug-1319-cheats-cost-latency.md): cheats and floods can take the slowest requests over a second. **Open.**
 - [1320](bug-1320-long-restores-are-slow.md): a restore of a long past takes minutes. **Open.**
 - [1321](bug-1321-laxer-tests.md): ten checks have become laxer, or fail by chance. **Open.**
-- [1323](bug-1323-slow-mint-counts-as-offline.md): while the mint is slow, a copy of a wallet hands out spent notes. **Open.**
-- [1324](bug-1324-shop-in-the-reserves-folder.md): the keeper's `HARBORMINT_DATA` sends the shop into the reserve's folder. **Open.**
-- [1325](bug-1325-audit-hides-the-copy.md): after a restore of a busy reserve, the audit never names the copy. **Open.**
-- [1326](bug-1326-wrong-clock-dates-later-lines.md): one wrong clock dates all later lines of the reserve's statement. **Open.**
+- [1323](bug-1323-slow-mint-counts-as-offline.md): while the mint is slow, a copy of a wallet hands out spent notes.
+- [1324](bug-1324-shop-in-the-reserves-folder.md): the keeper's `HARBORMINT_DATA` sends the shop into the reserve's folder.
+- [1325](bug-1325-audit-hides-the-copy.md): after a restore of a busy reserve, the audit never named the copy.
+- [1326](bug-1326-wrong-clock-dates-later-lines.md): one wrong clock dated all later lines of the reserve's statement.
 - [1327](bug-1327-smaller-untruths-of-commands.md): smaller untruths of commands and screens. **Open.**
 - [1328](bug-1328-rotations-weigh-on-workers-and-the-mirror.md): very many rotations slow a worker, and fill the mirror. **Open.**
-- [1329](bug-1329-what-the-mirror-can-miss.md): in four rare cases, the reserve's mirror can miss a change. **Open.**
+- [1329](bug-1329-what-the-mirror-can-miss.md): in rare cases, the reserve's mirror can miss a change. **Partly mended.**
 - [1400](bug-1400-strangers-take-all-files.md): the benchmark's strangers took all its open files.
 - [1420](bug-1420-a-ban-lapses-while-the-liar-lies.md): a guardian that never stopped lying was trusted again every 30 s.
 - [1440](bug-1440-first-votes-are-dropped.md): guardians that started together lost their first term.
 - [1441](bug-1441-slow-first-dials.md): they were slow to find each other.
 - [1450](bug-1450-answers-of-those-who-stayed.md): a client that had followed a replacement took answers from the images of those who stayed.
-- [1451](bug-1451-backups-of-an-earlier-era.md): backups from before the present era cannot restart the mint. **Open.**
+- [1451](bug-1451-backups-of-an-earlier-era.md): backups from before the present era could not restart the mint.
 - [1452](bug-1452-late-holder-is-never-probed.md): guardians on backups did not fetch from a true folder that was found late.
 - [1460](bug-1460-import-builds-temporary-tables.md): an import took three times the CPU of release 0.5. **Partly mended.**
 - [1470](bug-1470-abort-of-an-ended-transaction.md): the web wallet aborted a transaction that the browser had ended.
