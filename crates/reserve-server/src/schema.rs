@@ -1,10 +1,11 @@
 //! The tables of the database, and the migration from each released version.
 
 use harbormint_crypto::ed25519::PublicKey;
+use harbormint_protocol::hash;
 use rusqlite::{Connection, Result};
 
 use crate::{
-    arrears, bank, board, chain, copies, hints, mirror, recorded_tips, refusals,
+    arrears, bank, board, chain, copies, dates, hints, mirror, recorded_tips, refusals,
     tables::{Tables, decoded},
 };
 
@@ -27,6 +28,7 @@ const PARTS: &[&str] = &[
     bank::SCHEMA,
     bank::members::SCHEMA,
     bank::statement::SCHEMA,
+    dates::SCHEMA,
     bank::teller::SCHEMA,
     harbormint_mirror::Log::SCHEMA,
     mirror::alone::SCHEMA,
@@ -121,9 +123,24 @@ pub(crate) fn version(connection: &Connection) -> Result<Option<u32>> {
     Ok((version != 0 || connection.table_exists(None, "reserve")?).then_some(version))
 }
 
+/// Whether the version or a table's definition is not the one that was written. Earlier releases kept no checksum.
+pub(crate) fn has_rotted(connection: &Connection) -> Result<bool> {
+    let written = connection.pragma_query_value(None, "application_id", |row| row.get(0))?;
+    Ok(![0, checksum(connection)?].contains(&written))
+}
+
+/// The two tables that it leaves out are made after a migration.
+fn checksum(connection: &Connection) -> Result<i32> {
+    let query = "SELECT CAST(concat(user_version, group_concat(sql ORDER BY name)) AS BLOB)
+                 FROM sqlite_schema, pragma_user_version WHERE name NOT IN ('row_sums', 'backup_key')";
+    let definitions: Vec<u8> = connection.query_row(query, (), |row| row.get(0))?;
+    let digest = hash("harbormint/1/reserve/tables", &definitions);
+    Ok(i32::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes")))
+}
+
 /// Brings a new or released database to [`VERSION`]. It is one transaction, so a crash undoes it.
 pub(crate) fn migrate(tables: &Tables, identity: &PublicKey) -> Result<()> {
-    let Tables(connection, _) = tables;
+    let Tables(connection, ..) = tables;
     connection.execute_batch(PRAGMAS)?;
     let transaction = connection.unchecked_transaction()?;
     let found = version(connection)?;
@@ -145,11 +162,12 @@ pub(crate) fn migrate(tables: &Tables, identity: &PublicKey) -> Result<()> {
         copies::add_checksum(connection)?;
         connection.pragma_update(None, "user_version", VERSION)?;
     }
-    connection.execute_batch(bank::statement::UNDATED)?;
+    connection.pragma_update(None, "application_id", checksum(connection)?)?;
+    connection.execute_batch(dates::UNDATED)?;
     transaction.commit()
 }
 
-fn copy_from_0(tables @ Tables(connection, _): &Tables) -> Result<()> {
+fn copy_from_0(tables @ Tables(connection, ..): &Tables) -> Result<()> {
     let mut journal = connection.prepare("SELECT movement, id FROM journal_0 ORDER BY number")?;
     journal
         .query_map((), |row| tables.add_movement(row.get(1)?, &decoded(row)?))?

@@ -110,8 +110,9 @@ impl EraFile {
         if let Some(Handover { height, is_new_voter }) = handover {
             let checkpoint_height =
                 store::set_aside_void(context, quarantine, federation, &eras).await?;
-            let by_operators = eras.restarts().filter(|it| !eras.is_handed_over(it.previous));
-            let end = if let Some(last) = by_operators.filter(|it| it.height >= height).last() {
+            let end = if eras.is_reverted() {
+                EraEnd::Restart
+            } else if let Some(last) = eras.last_restart_since(height) {
                 let start = eras.start_at(last.height.saturating_add(1));
                 lost_history::end_halt_before(context, quarantine, start).await?;
                 EraEnd::Restart
@@ -150,27 +151,31 @@ impl EraFile {
 
     /// For a folder with a checkpoint that no known roster has signed: it may have lost this file.
     ///
-    /// Ends with [`Error::Handover`] if the reserve shows a later era, and returns if it does not.
+    /// Ends with [`Error::Handover`] once the reserve or `page` shows a later era. It returns if the
+    /// reserve has none.
     pub async fn seek_later(
         &mut self,
         context: &impl Runtime,
         federation: &Federation,
-        reserve: &impl Board,
+        (reserve, page): (&impl Board, &watch::Sender<Eras>),
     ) -> Result<(), Error> {
-        let Ok(Minutes { eras, .. }) = ask_reserve(context, reserve.minutes()).await else {
-            tracing::warn!(
-                "only the reserve can say whether a later roster has signed a checkpoint"
-            );
-            return Ok(());
+        tracing::warn!("asking whether a later roster has signed a checkpoint in the data folder");
+        let eras = loop {
+            if let Ok(Minutes { eras, .. }) = ask_reserve(context, reserve.minutes()).await {
+                break eras;
+            }
+            let shown = page.borrow().clone();
+            if shown.extends(&self.eras, federation) {
+                break shown;
+            }
+            context.sleep(RESERVE_RETRY_INTERVAL).await;
         };
-        let end = eras.restarts().find(|restart| restart.previous == self.eras.current());
-        let Some(end) = end.filter(|_| eras.extends(&self.eras, federation)) else { return Ok(()) };
+        let height = eras.kept_height(&self.eras).filter(|_| eras.extends(&self.eras, federation));
+        let Some(height) = height else { return Ok(()) };
         // The folder has been in a later era, and may have voted there.
-        let handover = Some(Handover { height: end.height, is_new_voter: false });
+        let handover = Some(Handover { height, is_new_voter: false });
         self.register.set(context, Saved { eras, answered_height: 0, handover }).await?;
-        tracing::warn!(
-            "the data folder had lost its era, which the reserve has shown: starting again"
-        );
+        tracing::warn!("the data folder had lost its era, which others have shown: starting again");
         Err(Error::Handover)
     }
 
@@ -201,8 +206,7 @@ impl EraFile {
         let is_new_voter = self.eras.is_sealed()
             || !ordering.borrow().lost_disk
             || monitor.lifecycle().may_testify();
-        let end = eras.restarts().find(|restart| restart.previous == self.eras.current());
-        let handover = end.map(|end| Handover { height: end.height, is_new_voter });
+        let handover = eras.kept_height(&self.eras).map(|height| Handover { height, is_new_voter });
         let (era, sealed) = (eras.restarts().count(), eras.is_sealed());
         let note = self.run_file.read()?.filter(|it| it.era == eras.current());
         let answered_height = note.and_then(|it| it.answered_height()).unwrap_or(0);
