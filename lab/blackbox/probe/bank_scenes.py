@@ -121,7 +121,7 @@ class Town:
         await self.s.rig.open()
         await insist(self.s, "bank", OURS, "--name", "Harbor Community")
         if self.s.rig.is_old:  # its reserve is a new one, and has been moved
-            await insist(self.s, "resume-exports")
+            await insist(self.s, "resume-exports", "--none")
         for iban, member in self.members.items():
             await member("join", self.s.rig.invite)
             _, said = await member.says("deposit")

@@ -69,10 +69,12 @@ async def pay_fees(s: Stage, fees: int) -> None:
 
     s.rig.kill("reserve")
     shutil.copytree(folder, f"{folder}-old")
+    s.rig.start("reserve")
     for amount, total in ((100, 100), (fees, fees), (fees + 1, fees)):
-        s.rig.kill("reserve")
+        # Each approval audits the mint, so the reserve can go down only after the last.
+        assert await s.until(lambda: s.balance(s.mint.id), 60), "the reserve did not start"
         await enact(s, "--pay-fees", amount, "--to", address)
-        s.rig.kill(*EVERYONE)
+        s.rig.kill("reserve", *EVERYONE)
         s.rig.start(*EVERYONE)
         assert not await s.rig.unready(), "the mint did not start again"
         lose_disks(s, s.some(1))
