@@ -66,6 +66,8 @@ class Market(Town):  # type: ignore[misc]
         self.accounts: dict[int, bytes] = {}
         self.tokens: dict[int, str] = {}
         self.locked: set[str] = set()
+        # The cheques that the words find, by amount. A wallet prints none that is cashed.
+        self.found: Counter[int] = Counter()
         self.lines: list[Json] = []
 
     def kill(self, w: int, p: Any = None) -> None:
@@ -191,6 +193,8 @@ async def market_day(s: Stage) -> None:
     for w in MEMBERS:
         await market.go_back(w, None)
         for line in await market.read_history(w):
+            if line["kind"] == "lock":
+                market.found[line["amount"]] += 1
             if line["kind"] == "lock" and line["status"] == "unclaimed":
                 market.locked.add((await market.surely(w, "token", line["number"]))["token"])
     await judge_words(s, market)
@@ -201,7 +205,7 @@ async def judge_words(s: Stage, market: Market) -> None:
     locks = [await market.judge("check", token) for token in market.locked]
     sends = [await market.judge("check", token) for token in market.tokens.values()]
     unspent = {it["amount"] for it in locks + sends if it["spent"] < it["amount"]}
-    made = Counter(it["amount"] for it in locks)
+    made = Counter(it["amount"] for it in locks) | market.found
     made.update(amount for taken in market.shop.taken.values() for amount in taken.values())
     for amount, account in market.accounts.items():
         made[amount] = await s.balance(account) // amount
