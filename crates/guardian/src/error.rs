@@ -60,8 +60,6 @@ pub enum Error {
          empty one, and call the other operators about lost history"
     )]
     LostByOthers(u64),
-    #[error("{0}. It names the era: keep this data folder, and start with an empty one")]
-    EraLost(harbormint_disk::Error),
     #[error("its era or its row has changed, and the guardian must be started again")]
     Handover,
     #[error("the staged program is to run in this one's place")]

@@ -64,7 +64,7 @@ pub(crate) async fn enter(
     let mut eras = Eras::default();
     // A folder of the first release has no such file, and must not be touched yet.
     if Partition::STATE.names(context).await?.iter().any(|it| it.starts_with(FILE.as_bytes())) {
-        eras = open().await?.get().map_err(Error::EraLost)?.cloned().unwrap_or_default().eras;
+        eras = saved(&open().await?).eras;
     }
     federation.enter(&eras).then_some(()).ok_or(Error::ForeignFolder)?;
 
@@ -90,6 +90,12 @@ pub(crate) async fn enter(
     Ok(register.set(context, Saved { eras, answered_height: 0, handover }).await?)
 }
 
+/// With both copies damaged the file counts as missing, and the eras are learnt again.
+fn saved(register: &Register<Saved>) -> Saved {
+    let saved = register.get().inspect_err(|error| tracing::warn!("{error}: learning it again"));
+    saved.ok().flatten().cloned().unwrap_or_default()
+}
+
 impl EraFile {
     /// Reads it, and finishes any handover. No checkpoint, segment or vote may be open yet.
     pub async fn open(
@@ -99,8 +105,7 @@ impl EraFile {
         run_file: &RunFile,
     ) -> Result<Self, Error> {
         let mut register = Register::open(context, quarantine, Partition::STATE, FILE).await?;
-        let Saved { eras, answered_height, handover } =
-            register.get().map_err(Error::EraLost)?.cloned().unwrap_or_default();
+        let Saved { eras, answered_height, handover } = saved(&register);
         let note = run_file.read()?;
         match note.and_then(|note| note.at_start(&eras)) {
             now if now == note => {}
