@@ -205,7 +205,8 @@ async def judge_words(s: Stage, market: Market) -> None:
     locks = [await market.judge("check", token) for token in market.locked]
     sends = [await market.judge("check", token) for token in market.tokens.values()]
     unspent = {it["amount"] for it in locks + sends if it["spent"] < it["amount"]}
-    made = Counter(it["amount"] for it in locks) | market.found
+    made = Counter(it["amount"] for it in locks)
+    made |= market.found
     made.update(amount for taken in market.shop.taken.values() for amount in taken.values())
     for amount, account in market.accounts.items():
         made[amount] = await s.balance(account) // amount
