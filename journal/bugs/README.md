@@ -521,7 +521,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1200](bug-1200-a-sale-with-two-requests.md): a paid sale stayed open, and was paid again.
 - [1201](bug-1201-successor-at-another-reserve.md): a redemption to a successor's account could strand everything.
 - [1202](bug-1202-words-after-the-mint-is-off.md): once a wound-down mint was off, the words reached nothing at the reserve.
-- [1203](bug-1203-earlier-payout-accounts.md): without the mint, the words do not find a payout account. **Partly mended.**
+- [1203](bug-1203-earlier-payout-accounts.md): Without the mint, the words do not find a payout account. **Partly mended.**
 - [1204](bug-1204-reload-at-the-outcome.md): a reload just as a redemption ended showed an empty form.
 - [1205](bug-1205-change-made-twice.md): a payment that was cut off paid for its change twice.
 - [1206](bug-1206-cash-at-the-counter.md): cash that waited at the counter was shown nowhere.
@@ -566,7 +566,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1318](bug-1318-slow-return-after-partitions.md): after minutes of changing partitions, service returned late.
 - [1319](bug-1319-cheats-cost-latency.md): cheats and floods can take the slowest requests over a second. **Open.**
 - [1320](bug-1320-long-restores-are-slow.md): a restore of a long past takes minutes. **Open.**
-- [1321](bug-1321-laxer-tests.md): ten checks have become laxer, or fail by chance. **Open.**
+- [1321](bug-1321-laxer-tests.md): checks that had become laxer, or failed by chance. **Open.**
 - [1323](bug-1323-slow-mint-counts-as-offline.md): while the mint is slow, a copy of a wallet hands out spent notes.
 - [1324](bug-1324-shop-in-the-reserves-folder.md): the keeper's `HARBORMINT_DATA` sends the shop into the reserve's folder.
 - [1325](bug-1325-audit-hides-the-copy.md): after a restore of a busy reserve, the audit never named the copy.
@@ -600,3 +600,9 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1495](bug-1495-double-tap-removes-a-request.md): a double tap removed a half-paid sale from the open requests.
 - [1496](bug-1496-damaged-definitions.md): a backup whose tables had damaged definitions passed for sound.
 - [1497](bug-1497-seated-newcomer-does-not-serve.md): `setup join` took its seat and then ended.
+- [1500](bug-1500-deleted-mirror-counts-as-stored.md): a guardian whose mirror was deleted went on saying that it had stored it.
+- [1501](bug-1501-backup-of-a-forked-image.md): the backup of an outdated image did not restore from a pruned mirror.
+- [1502](bug-1502-confirm-erases-entries-made-alone.md): `reserve confirm` gave up entries made alone, and did not say so. **Partly mended.**
+- [1560](bug-1560-operators-ignore-a-failure.md): the benchmark's operators ignored a command that failed.
+- [1561](bug-1561-simulated-operators-wait-for-a-cheat.md): simulated operators waited for ever for a cheat's pledge.
+- [1562](bug-1562-young-mint-waits-for-an-old-row.md): a young mint stays closed, for a row "from before the upgrade". **Open.**
