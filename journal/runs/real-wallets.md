@@ -148,3 +148,8 @@ The one generator ran out of open files in the runs that fell, so they do not te
 - **Of 15,000 real wallets:** packets. Four of these machines' links do not carry them, and nothing but the door tells wallets to hold back.
 - **Of 90% in a crowd:** the repeats of those who are turned away.
 - **Of a guardian's time:** signing, which is half of it.
+
+## After the door's fixes
+
+[Bug 1483](../bugs/bug-1483-one-address-holds-every-place.md) halved a gateway's budget for calls that bring no accepted request. Does one gateway still serve 5,000 real wallets, and does the mint still come back from a burst, whose refusals that budget pays for?
+Seven guardians, four gateways and eight generators of 8 cores are to run both workloads, on the code before and after.
