@@ -92,7 +92,8 @@ def harm(s: Stage, g: int, how: str) -> None:
     data, files = s.rig.data(g), index_files(s, g)
     if how == "flipped bits":
         for path in files * 8 + s.files(f"{data}/outlines"):
-            with contextlib.suppress(FileNotFoundError):  # a merge has replaced it
+            # A merge has replaced it, or has only begun it.
+            with contextlib.suppress(FileNotFoundError, IndexError):
                 flip(path, s.random.random())
     elif how == "one flipped bit":
         for path in files:

@@ -10,6 +10,7 @@ import os
 import pickle
 import shutil
 import subprocess
+import threading
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any
@@ -314,6 +315,8 @@ async def take_copy(rig: Rig, seed: int, fee: int, epochs: dict[str, int]) -> No
     shutil.copytree(original, rig.folder, ignore=others, dirs_exist_ok=True)
     rig.before_opening = lambda: confirm_the_copy(rig)
     # The guides say to keep one old URL alive. That is the reserve's, or else the guardians'.
-    await forward(rig, RESERVE)
-    for port in rig.ports[:N]:
-        await forward(rig, port + 2, lambda: "reserve" not in rig.running)
+    # They get a thread, since the part's members may keep its own loop busy.
+    threading.Thread(target=(loop := asyncio.new_event_loop()).run_forever, daemon=True).start()
+    pages = [forward(rig, it + 2, lambda: "reserve" not in rig.running) for it in rig.ports[:N]]
+    for server in [forward(rig, RESERVE), *pages]:
+        asyncio.run_coroutine_threadsafe(server, loop).result()

@@ -318,8 +318,13 @@ async def shop_doors(s: Stage) -> None:
     for body in [*bodies, {}, {"amount": 1, "price": "2"}, {"price": "1.5"}]:
         code, answer = await shop.api("/v1/orders", body)
         s.ok(26, "a bad order gets an error", code == 400, body, code, answer)
-    _, balance = await shop.api("/v1/balance")
-    s.ok(84, "refused calls move nothing", balance["spendable"] == PRICE, balance)
+
+    async def is_whole() -> bool:
+        """A part is pending while the shop makes change."""
+        return bool((await shop.api("/v1/balance"))[1]["spendable"] == PRICE)
+
+    is_unmoved = await s.until(is_whole, 60)
+    s.ok(84, "refused calls move nothing", is_unmoved, await shop.api("/v1/balance"))
 
 
 @scene(notes=256, limit=600)
