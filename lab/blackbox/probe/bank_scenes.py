@@ -109,6 +109,7 @@ class Town:
 
     def __init__(self, s: Stage) -> None:
         self.s, self.bank = s, Bank(s.rig.folder)
+        self.bank.balance = s.mint.redeemed  # what an old mint's members have at its reserve
         self.members = {iban: Wallet(s, iban) for iban in IBANS}
         self.references: dict[str, str] = {}
         self.accounts: Counter[str] = Counter()
