@@ -10,7 +10,7 @@ These are the first runs with `OLD_MINT=1`. The machine was shared, at loads of 
 | 160001 | `45cb23ce` | stopped after 5 | 2 kept. Two failed since a gateway took no `--guardian 7` ([bug 1307](../bugs/bug-1307-later-guardian-cannot-move.md)), and one since we kept no old URL alive |
 | 3 | a debug build with that fix | `none` and `liar` | kept, and every doctored record was caught |
 | 160002 | `45cb23ce` | 132 scenes | 104 kept, 6 broken, 22 did not end |
-| 160005 | `45cb23ce` | 20 that had failed, stopped early | of the 15 that we read, 10 kept. Three of the bank, `rotations_amid_kills` and `free_market_day` failed further on |
+| 160005 | `45cb23ce` | 20 that had failed, stopped early | of the 16 that ended, 11 kept. Three of the bank, `rotations_amid_kills` and `free_market_day` failed further on |
 | 160006 | that debug build | 6, stopped early | `absences` and `old_disks` kept. `damage` met [bug 1602](../bugs/bug-1602-damaged-era-file-stops-a-guardian.md) |
 | 160011 | `d1e1bb31` | all 143, **stopped after 71** for lack of time | 63 kept, among them all five groups and `wallets`. Eight failed |
 
