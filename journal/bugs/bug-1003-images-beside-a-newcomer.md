@@ -1,6 +1,6 @@
 # Bug 1003: founders' images opened although an added guardian had later receipts
 
-**Mended. What is left is a limit of the design: that nobody who knows of the change is heard.** A separate test of changing a running mint found it on `8c260d9b`.
+**Mended, but while no newcomer runs and nobody shows a later receipt.** A separate test of changing a running mint found it on `8c260d9b`.
 Four founders and the reserve started from disk images of before a fifth guardian was added. They opened, and a token paid twice. If the fifth was running, that was a race.
 
 ## The cause
@@ -19,10 +19,6 @@ A guardian follows those from a roster that it knows. As for any receipt, more t
 `proof show` does the same for a member's receipt, with the links in the file `amendments` beside it. A separate test of the core found that gap too, also after a removal, which leaves no guardian with a later disk.
 
 The seatings follow a flag in a byte that was 0 or 1. Every stored receipt keeps its bytes.
-
-**A gateway with no such receipt.** Each time that it asks a guardian for amendments, it also reads that guardian's eras. If they are a beginning of its own handovers, and the guardian answers members, it posts the handovers to it.
-The guardian leaves its era, and tells the reserve, as a newcomer would have. So all stop within about 3 s. It costs a mint that has changed its guardians one more call every 2 s for each gateway.
-A receipt that would halt them goes first, and guardians that are closed are left alone, so that operators who restore on purpose can restart them as they are. Otherwise they now [go back to that era](bug-1451-backups-of-an-earlier-era.md).
 
 Until that gateway has dialled the founders, a member who has not heard of the change can be paid with a spent note, if it calls them directly or through another gateway that has not.
 
@@ -45,7 +41,7 @@ Those now keep their links and [take no answer](bug-1450-answers-of-those-who-st
 So the limit needs a payee that has not heard of the change either. Its files are the same in both histories too, and it must be paid in the first.
 
 [A second review](../review-of-the-door-and-six-limits.md) upheld it for that case. It ends once a gateway that has the seating reaches the founders, with or without a later receipt, since its handover tells the histories apart.
-Such a gateway now stops them. Images whose operators have signed a seal or a restart of their own are not stopped by it.
+That such a gateway only refuses them, while others are paid twice, is still a bug.
 
 Each of these would make the histories differ, or treat the first otherwise:
 
@@ -59,12 +55,17 @@ Each of these would make the histories differ, or treat the first otherwise:
 
 ## What lost
 
-The handover could halt the founders, as a receipt does. But a guardian that merely lags would need the roll call that receipts get, and the saved halt, the inventory and the survey all hold a receipt. Posting the eras needs none of that.
+[A patch](../patches/bug-1003-gateway-posts-its-handovers.patch) has the gateway post its handovers to such founders, which stopped them within 3 s. A separate test found that it cost more than it saved, so it was taken out.
+
+- After an addition or a removal, each founder entered the later era and [discarded its log](bug-1650-entering-an-era-drops-the-log.md), which was the only ledger left. The mint could then not be restarted at all.
+- After a replacement, each cut its ledger at the handover's height, although its block there was another. A restart then opened that ledger under the wrong roster, and a spent token paid again.
+
+The handover should halt the founders instead, as a receipt does. For that, a guardian that merely lags needs the roll call that receipts get, and the saved halt, the inventory and the survey must hold a handover.
 
 ## The tests
 
 - `founders_images_wait_for_a_newcomer_that_runs_and_a_restart_takes_its_ledger`
 - `founders_images_halt_for_a_gateways_receipt_of_a_roster_that_they_have_never_heard_of`
-- `founders_images_stop_for_a_gateway_that_has_the_handover_and_no_later_receipt`
+- `founders_images_stop_for_a_gateway_that_has_the_handover_and_no_later_receipt`, which is expected to fail
 - `a_members_receipt_with_its_links_halts_founders_images`
 - `founders_images_that_have_opened_stop_once_the_newcomer_starts`, for the case that cannot be told
