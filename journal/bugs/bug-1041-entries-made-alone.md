@@ -33,7 +33,13 @@ A separate test of this fix had such an image write over the spare log, after a 
 - **The spare log could not be written, and the reserve answered all the same.** A reserve that has had a backup now tries the file before it takes the keeper's word. If a later write fails, the word lapses before any answer of that commit leaves. `go-alone --single-copy` is the way for a mint that has closed for good and has no second disk. No existing option could say that.
 - **A spare log that was lost looked like one that had never been made.** Each backup now makes the file, and records where. A restore reads it there and beside the backup, and says so if it is missing. It does not refuse, since a backup that was copied to another machine is the usual case, and nothing could be won back.
 
-A running reserve also compares itself with the spare log after each backup, and a restored folder keeps the spare log of its backup.
+A running reserve also compares itself with the spare log after each backup.
+
+A separate test of these changes found three faults.
+
+- **A restored folder kept the spare log of its backup.** A trial restore that went alone then wrote into the real reserve's, which stopped at its next backup, or took the trial's credits in at a restore. A restored folder now has none until its first backup. `test_a_trial_restore_leaves_the_spare_log_alone` shows it.
+- **Entries that waited for their pin were told before they were copied,** and lost if the spare log took no record. `go-alone` now copies them before it takes the word, and `test_a_spare_log_that_takes_no_record_…` shows the refusal. They are noticed after an image only once the spell's first record follows them, and such a command does not say "not confirmed".
+- **A restore from one folder does not find the spare log of another.** That is open, and `test_a_restore_from_another_folder_finds_what_was_entered_alone` is expected to fail. A record in the mirror could name the spare log's place.
 
 **What that costs.** One `stat` for each commit. A reserve whose last backup was made by release 0.5, or lies where it cannot write, needs a new backup or `--single-copy` before it goes alone.
 

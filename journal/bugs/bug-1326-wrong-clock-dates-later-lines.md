@@ -1,6 +1,6 @@
 # Bug 1326: one wrong clock dated all later lines of the reserve's statement
 
-**Mended.** A separate review found it in the manual, and showed it on real processes.
+**Mended for a clock that was ahead.** A separate review found it in the manual, and showed it on real processes.
 
 **How it showed.** The reserve's clock was a year ahead for one entry. Every later line then carried that date until it had come, so today's statement lacked today's credits. Amounts and balances were right.
 
@@ -17,3 +17,5 @@ Once the clock has passed them again, the side of the step that has dated more s
 **What it costs.** One more query for each commit that adds lines. Dates are put right by the first entry after the clock is, and not before. A clock that has dated more entries while it was wrong than the true one has in the span in question wins.
 
 **The tests.** `test_a_statement_has_true_dates_once_the_clock_is_right_again` in `lab/blackbox/test_reserve.py`, and reserve-server: `dates::tests`.
+
+**What is left.** A separate test made two credits under a true clock, and three with the clock 30 days behind. The first two then got the wrong date for good, which release 0.5 did not do. The time since the start, which never steps, could tell a forward jump from a quiet spell. `nor_does_one_that_was_behind_for_more_lines_than_came_before` is expected to fail.

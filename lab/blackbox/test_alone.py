@@ -177,6 +177,38 @@ class Alone(InTown):
         self.town.keeper(*credit)
         self.assertEqual(self.town.ada("account")["amount"], 6100)
 
+    def test_a_trial_restore_leaves_the_spare_log_alone(self) -> None:
+        self.mint.run("reserve", "backup", "papers/monday.backup", "--data=data/reserve")
+        (spare,) = self.folder.glob("papers/*.spare-log")
+        self.restore("monday")
+        self.close_the_mint()
+        self.credit_alone()
+        self.assertEqual(spare.stat().st_size, 0)
+
+    def test_a_spare_log_that_takes_no_record_is_found_before_the_keepers_word_is_taken(
+        self,
+    ) -> None:
+        self.mint.run("reserve", "backup", "papers/monday.backup", "--data=data/reserve")
+        (spare,) = self.folder.glob("papers/*.spare-log")
+        with closing(sqlite3.connect(spare)) as damaged:
+            damaged.execute("CREATE TABLE mirror (wrong)")
+        self.close_the_mint()
+        with self.assertRaisesRegex(AssertionError, "--single-copy"):
+            self.town.keeper("go-alone")
+
+    def test_a_restore_from_another_folder_finds_what_was_entered_alone(self) -> None:
+        (self.folder / "usb").mkdir()
+        for place in "papers", "usb":
+            self.mint.run("reserve", "backup", f"{place}/monday.backup", "--data=data/reserve")
+        self.mint.kill(*(f"guardian-{number}" for number in GUARDIANS))
+        self.credit_alone()
+        self.mint.kill("reserve")
+        self.open_the_mint(GUARDIANS)
+        self.restore("monday")
+        amount = self.town.ada("account")["amount"]
+        with fails(1041, "1000 != 6000", self.id()):
+            self.assertEqual(amount, 6000)
+
     def test_a_restore_finds_the_spare_log_or_says_that_it_is_missing(self) -> None:
         self.mint.run("reserve", "backup", "papers/monday.backup", "--data=data/reserve")
         shutil.copy(self.folder / "papers/monday.backup", self.folder / "copied.backup")

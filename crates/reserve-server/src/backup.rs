@@ -94,7 +94,7 @@ pub struct Restoration {
     draft: TempPath,
     folder: PathBuf,
     commits: u64,
-    /// The spare log beside the backup, which becomes the new folder's.
+    /// The spare log beside the backup. The new folder does not get it, since the restore may be a trial.
     spare: SpareLog,
     /// The one that was made with the backup, which may have been copied elsewhere since. Release 0.5 made none.
     first_spare: Option<SpareLog>,
@@ -190,7 +190,7 @@ impl Restoration {
 
     /// Checks the database and puts it in place. Returns its journal's length.
     pub fn finish(self) -> io::Result<u64> {
-        let Self { book, draft, folder, commits, spare, first_spare } = self;
+        let Self { book, draft, folder, commits, .. } = self;
         let database = &book.tables.0;
         database
             .execute("UPDATE reserve SET commits = max(commits, ?)", [commits])
@@ -199,11 +199,6 @@ impl Restoration {
         let length = journal_length(database)?;
         drop(book);
         commits_in(&draft)?;
-        // One that is lost stays missing until the next backup. The medium may not be writable.
-        if first_spare.as_ref() != Some(&spare) {
-            _ = spare.create_for(&folder);
-        }
-        spare.assign_to(&folder)?;
         draft.persist_noclobber(folder.join(DATABASE))?;
         folder::sync_names(&folder).map(|()| length)
     }

@@ -135,6 +135,13 @@ mod tests {
     }
 
     #[test]
+    fn nor_does_one_that_was_behind_for_more_lines_than_came_before() {
+        harbormint_known_bug::fails(1326, "true dates have changed", || {
+            assert_eq!(dated(&[10, 11, 1, 2, 3, 13])[..2], [10, 11], "true dates have changed");
+        });
+    }
+
+    #[test]
     fn dates_never_fall_and_the_last_is_the_clocks_whatever_that_has_shown() {
         let mut rng = ChaCha20Rng::seed_from_u64(0);
         for _ in 0..300 {

@@ -86,7 +86,8 @@ impl Command {
             ))?;
         }
         say(&format!(
-            "{to} holds the journal up to movement {length}, {holds}. Start the reserve on it, and \
+            "{to} holds the journal up to movement {length}, {holds}. If the reserve has answered \
+             alone, this had to be its latest backup, or in the same folder. Start the reserve on it, and \
              go on with \"Restoring a backup\" in docs/reserve.md."
         ))
     }

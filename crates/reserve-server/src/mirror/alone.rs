@@ -100,7 +100,10 @@ impl Book {
     pub fn prepare_spare(&mut self, is_single_copy: bool) -> bool {
         let Some(Recorder { folder, spare, .. }) = &mut self.recorder else { return true };
         let is_waived = is_single_copy || spare.compared.is_none() && backup::age(folder).is_none();
-        let is_ready = is_waived || spare.attempt(SpareLog::try_writing);
+        // Entries that wait for their pin are told as soon as the word is taken.
+        let (log, backed_up) = (Log(&self.tables.0), backup::last_record(folder));
+        let copy = |it: &SpareLog| it.try_writing().and_then(|()| it.extend(log, backed_up));
+        let is_ready = is_waived || spare.attempt(copy);
         if is_ready {
             spare.is_waived = is_waived;
         }

@@ -25,7 +25,7 @@ use super::changes::Applier;
 /// A file in the reserve's folder, which has the spare log's path.
 const POINTER: &str = "spare-log-path";
 
-/// Where the spare log is. Only a backup or a restore makes the file, so one that is missing has been lost.
+/// Where the spare log is. Only a backup makes the file, so one that is missing has been lost.
 #[derive(PartialEq, Eq)]
 pub struct SpareLog(pub PathBuf);
 
