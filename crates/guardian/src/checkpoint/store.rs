@@ -45,13 +45,23 @@ pub(crate) async fn load(
     quarantine: &Quarantine,
     federation: &Federation,
 ) -> Result<VecDeque<Certified>, Error> {
+    load_if(disk, quarantine, |it| is_signed(federation, it)).await
+}
+
+fn is_signed(federation: &Federation, certified: &Certified) -> bool {
+    federation.under_each_roster().any(|it| certified.verify(&it))
+}
+
+async fn load_if(
+    disk: &impl Storage,
+    quarantine: &Quarantine,
+    is_ours: impl Fn(&Certified) -> bool,
+) -> Result<VecDeque<Certified>, Error> {
     whole::mend_last_copies(disk, quarantine, PARTITION).await?;
     let mut kept = VecDeque::new();
     for (name, bytes) in whole::read_all(disk, quarantine, PARTITION).await? {
         match decode::<Certified>(&bytes) {
-            Ok(certified) if federation.under_each_roster().any(|it| certified.verify(&it)) => {
-                kept.push_back(certified)
-            }
+            Ok(certified) if is_ours(&certified) => kept.push_back(certified),
             _ => return Err(Error::ForeignFile(PARTITION.path(&name))),
         }
     }
@@ -83,7 +93,9 @@ pub(crate) async fn set_aside_void(
     federation: &Federation,
     eras: &Eras,
 ) -> Result<Option<u64>, Error> {
-    let all = load(disk, quarantine, federation).await?.into_iter();
+    let given_up = eras.reverted_rosters(federation);
+    let is_ours = |it: &_| given_up.iter().chain([federation]).any(|mint| is_signed(mint, it));
+    let all = load_if(disk, quarantine, is_ours).await?.into_iter();
     let (void, valid): (Vec<_>, _) = all.partition(|it| is_void(eras, &it.endorsement.heading));
     let files = |some: &[Certified]| {
         let files = some.iter().flat_map(|it| it.checkpoint.manifest.files());

@@ -57,6 +57,9 @@ fn reopen_the_founders_backups_after(era: usize, change: impl FnOnce(&mut Changi
     let revert = format!("revert {era} --to 0");
     mint.is_told(&revert, "so a later era can go on");
 
+    let true_folder = mint.data(1).with_extension("true");
+    mint.stop(&[1]);
+    copy(&mint.data(1), &true_folder);
     mint.start_backups(&mint.sites());
     mint.is_told(&format!("seal {era}"), "recover revert");
     mint.agree(&revert, "has gone back to era 0");
@@ -65,6 +68,13 @@ fn reopen_the_founders_backups_after(era: usize, change: impl FnOnce(&mut Changi
     mint.is_told(&format!("restart {era} --accept-risk"), "takes `--accept-loss`");
     mint.agree(&format!("restart {era} --accept-loss"), "has begun");
     mint.wait_until_ready(&FOUNDERS);
+
+    // A true folder that turns up now has checkpoints of an era that was given up.
+    mint.stop(&[1]);
+    fs::remove_dir_all(mint.data(1)).unwrap();
+    fs::rename(true_folder, mint.data(1)).unwrap();
+    mint.start(&[1]);
+    mint.wait_until_ready(&[1]);
 
     until(|| mint.gateway_lacks(1));
     assert_eq!(carol.exits(1, &format!("receive {spent} --timeout 600"))["error"]["code"], 201);
@@ -103,5 +113,27 @@ fn backups_from_before_an_addition_and_a_replacement_reopen_the_mint() {
     reopen_the_founders_backups_after(2, |mint| {
         mint.change(None, true);
         mint.change(Some(0), true);
+    });
+}
+
+#[test]
+fn a_reversion_is_refused_for_backups_of_a_later_era_although_a_guardian_was_added_since() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut mint = Changing::found(folder.path());
+    let alice = Member::funded(&mint.local, folder.path());
+    mint.restart(0, "--accept-risk");
+    alice.succeeds("redeem 7");
+    FOUNDERS.into_iter().for_each(|it| mint.back_up(it));
+    mint.change(None, true);
+    mint.start_backups(&mint.sites());
+    mint.is_told("seal 2", "recover revert");
+    let mut said = String::new();
+    until(|| {
+        let is_done;
+        (is_done, said) = mint.recover(&mint.roster[0].1, "revert 2 --to 0");
+        is_done || said.contains("a later era can go on")
+    });
+    harbormint_known_bug::fails(1650, "it is approved", || {
+        assert!(said.contains("a later era can go on"), "it is approved: {said}");
     });
 }
