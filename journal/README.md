@@ -157,6 +157,8 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [one-window](one-window.md): one rule for overload at gateways and lanes, which is built and did not land.
 - [one-door](one-door.md): how a gateway lets work in, and why the throttle stays.
 - [review-of-the-door-and-six-limits](review-of-the-door-and-six-limits.md): changed tests, the door, and which arguments about the same bits stand.
+- [review-of-the-tilt-and-the-limits](review-of-the-tilt-and-the-limits.md): the defence against a last dealer, and which of twenty-one further limits stand.
+- [review-of-the-stricter-checks](review-of-the-stricter-checks.md): the checks that were made strict again, and fourteen that were weaker.
 - [one-request-one-call](one-request-one-call.md): how wallets keep from feeding a crowd, and the calls of a payment.
 - [sharing-reads](sharing-reads.md): what wallets' questions cost, and who pays.
 - [real-wallets](real-wallets.md): the benchmark's members as real wallets, and where a gateway's time goes for one.

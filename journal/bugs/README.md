@@ -405,7 +405,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1000](bug-1000-no-restart-after-a-change-of-guardians.md): after a change of guardians, a sealed mint could never be restarted.
 - [1001](bug-1001-gateway-drops-its-receipt.md): a restarted gateway threw its receipt away after a change of guardians.
 - [1002](bug-1002-lost-seating-strands-clients.md): a restart that lost a seating stranded every client that had followed it.
-- [1003](bug-1003-images-beside-a-newcomer.md): founders' images opened although an added guardian had later receipts.
+- [1003](bug-1003-images-beside-a-newcomer.md): founders' images opened although an added guardian had later receipts. **Partly mended.**
 - [1004](bug-1004-framed-after-a-new-reserve.md): once the reserve was replaced, honest guardians were convicted of an invalid batch.
 - [1005](bug-1005-proofs-vanish.md): true proofs vanished after a restart or a change of guardians.
 - [1006](bug-1006-audit-across-a-replacement.md): an audit that ran during a replacement called a sound mint "NOT backed".
@@ -541,7 +541,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1241](bug-1241-roster-change-needs-the-reserve.md): a change of guardians stops all payments while the reserve is down. **Partly mended.**
 - [1242](bug-1242-true-folders-stay-closed.md): true folders stay closed after images have ordered one block. **Open.**
 - [1243](bug-1243-cheat-that-deals-last.md): a cheat that dealt last could force a new deal, again and again.
-- [1244](bug-1244-second-replacement-needs-a-sixth.md): a second replacement waits for a guardian that was off during the first. **Open.**
+- [1244](bug-1244-second-replacement-needs-a-sixth.md): a second replacement waits for a guardian that was off during the first. **A limit of the design.**
 - [1245](bug-1245-ready-while-no-note-is-issued.md): guardians say that they are ready while no note is issued. **Open.**
 - [1246](bug-1246-lies-of-an-ended-era.md): a cheat that stamps an ended era on its lies is not named. **Open.**
 - [1247](bug-1247-only-backups-cannot-restart.md): if only backups of the guardians are left, the guide's restart cannot begin.
@@ -570,7 +570,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1323](bug-1323-slow-mint-counts-as-offline.md): while the mint is slow, a copy of a wallet hands out spent notes.
 - [1324](bug-1324-shop-in-the-reserves-folder.md): the keeper's `HARBORMINT_DATA` sends the shop into the reserve's folder.
 - [1325](bug-1325-audit-hides-the-copy.md): after a restore of a busy reserve, the audit never named the copy.
-- [1326](bug-1326-wrong-clock-dates-later-lines.md): one wrong clock dated all later lines of the reserve's statement.
+- [1326](bug-1326-wrong-clock-dates-later-lines.md): one wrong clock dated all later lines of the reserve's statement. **Partly mended.**
 - [1327](bug-1327-smaller-untruths-of-commands.md): smaller untruths of commands and screens. **Open.**
 - [1328](bug-1328-rotations-weigh-on-workers-and-the-mirror.md): very many rotations slow a worker, and fill the mirror. **Open.**
 - [1329](bug-1329-what-the-mirror-can-miss.md): in rare cases, the reserve's mirror can miss a change. **Partly mended.**
@@ -606,3 +606,14 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1560](bug-1560-operators-ignore-a-failure.md): the benchmark's operators ignored a command that failed.
 - [1561](bug-1561-simulated-operators-wait-for-a-cheat.md): simulated operators waited for ever for a cheat's pledge.
 - [1562](bug-1562-young-mint-waits-for-an-old-row.md): a young mint stays closed, for a row "from before the upgrade". **Open.**
+- [1650](bug-1650-entering-an-era-drops-the-log.md): a backup that enters a later era drops blocks with no copy. **Open.**
+- [1651](bug-1651-true-folder-after-a-reversion.md): after a reversion, a guardian on its true folder ended at every start.
+- [1652](bug-1652-leaver-cannot-return.md): a leaver that a reversion seats again cannot start on its last folder. **Open.**
+- [1653](bug-1653-tilt-beside-0-5.md): beside guardians of 0.5, a cheating dealer can stop new notes. **Open.**
+- [1654](bug-1654-words-miss-a-lock.md): the words miss some locks that were taken offline. **Open.**
+- [1655](bug-1655-repeated-send.md): a `send` or `lock` that is killed and run again without `--key` pays twice. **Open.**
+- [1656](bug-1656-offline-payment-has-no-proof.md): a payee can deny an offline payment of its request, or keep two. **Open.**
+- [1657](bug-1657-former-guardians-frame.md): f+1 former guardians can frame an honest one. **Open.**
+- [1658](bug-1658-fork-with-the-reserves-help.md): with a leaver and f cheats, the reserve can fork the ledger. **Open.**
+- [1659](bug-1659-spoiled-lock.md): a payer who does 2^64 work can spoil a final locked token. **Open.**
+- [1661](bug-1661-slips-of-the-rations.md): two slips of the reserve's rations. **Open.**

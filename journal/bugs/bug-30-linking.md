@@ -1,6 +1,6 @@
 # Bug 30: The wallets' habits link issue and spend
 
-**Mended, but for amounts, which are a limit of the design.** [Restore notices and payout accounts](../wallet-defaults.md) have replaced the sentinel and the one account that this entry describes.
+**Mended, but for amounts.** Padding, splitting and waiting would help with those, at a price. [Restore notices and payout accounts](../wallet-defaults.md) have replaced the sentinel and the one account that this entry describes.
 We retired the expected failure `redeeming_all_the_rest_shows_nothing_of_what_was_paid`, which no wallet with fixed denominations can pass. Another test still holds its figure, 99 in 100.
 
 ## How it showed, and the fix

@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { wordingOf } from "../app/outcomes.ts";
 import { publicKey } from "../core/protocol/signing.ts";
 import { Secrets } from "../core/wallet/seed.ts";
+import { fails } from "./known-bug.ts";
 import { Simulation, SOUND, without } from "./simulation.ts";
 
 for (const unseen of ["a restore that files no notice", "its original's offline payment"])
@@ -51,6 +52,16 @@ test("a final token whose payer filled no slot is called not surely backed up, a
   const lock = (await payer.wallet.history()).find(({ kind }) => kind === "lock")!;
   await world.run(heir.wallet.recover(lock.token!));
   assert.equal(await heir.spendable(), 16n);
+});
+
+test("the words find a token that was locked to a standing address, and taken offline", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await world.member(100n), await world.member()];
+  const { token } = await world.run(ada.wallet.lock(16n, (await stall.wallet.overview()).address));
+  await stall.wallet.accept(token!);
+  const heir = await world.device(await stall.wallet.words());
+  const { amount } = await world.run(heir.wallet.restore());
+  await fails(1654, "they find 0", () => assert.equal(amount, 16n, `they find ${amount}`))(t);
 });
 
 test("a final token that is taken offline is reissued unasked, and the words then find it", async (t) => {

@@ -42,3 +42,30 @@ fn a_request_gets_an_open_token_only_offline_and_only_once_and_that_passes_for_n
     alice.succeeds(&format!("check {}", offline["operation"]["number"]));
     assert_eq!(alice.exits(1, &proof(&offline))["error"]["code"], 734);
 }
+
+#[test]
+fn a_payer_can_prove_that_the_payee_has_taken_an_offline_payment() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, alice, bob) = euros(folder.path());
+    let request = bob.succeeds("request 3")["request"]["text"].take();
+    let paid = alice.succeeds(&format!("pay {} --offline", request.as_str().unwrap()));
+    bob.succeeds(&format!("receive {}", paid["token"].as_str().unwrap()));
+    let number = &paid["operation"]["number"];
+    alice.succeeds(&format!("check {number}"));
+    let proof = alice.command(&format!("proof {number}")).output().unwrap();
+    harbormint_known_bug::fails(1656, "she has no proof", || {
+        assert!(proof.status.success(), "she has no proof");
+    });
+}
+
+#[test]
+fn a_payment_whose_token_could_not_be_shown_is_not_made_again_by_a_repeat() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let alice = Member::funded(&local, folder.path());
+    let full = fs::File::options().write(true).open("/dev/full").unwrap();
+    assert!(!alice.command("send 30").stdout(full).status().unwrap().success());
+    alice.command("send 30").output().unwrap();
+    let left = alice.succeeds("balance")["balance"]["spendable"].take();
+    harbormint_known_bug::fails(1655, "she has 940", || assert!(left == 970, "she has {left}"));
+}

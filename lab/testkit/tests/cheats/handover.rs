@@ -57,8 +57,11 @@ fn a_guardian_that_has_missed_the_handover_helps_to_spend_nothing_twice() {
 
 /// So nothing but the true reserve's word keeps the other test from forking.
 #[test]
-fn it_would_if_the_reserve_were_in_the_plot() {
-    assert!(is_spent_twice(Meets::ALyingReserve));
+fn nor_would_it_if_the_reserve_were_in_the_plot() {
+    let is_forked = is_spent_twice(Meets::ALyingReserve);
+    harbormint_known_bug::fails(1658, "a note is spent twice", || {
+        assert!(!is_forked, "a note is spent twice");
+    });
 }
 
 #[test]

@@ -317,7 +317,10 @@ fn t_former_guardians_deceive_only_a_program_that_has_not_heard_of_the_seating()
     let frame = mint.outvoted(&mint.founders(&[5])[0], &mint.gang());
     let is_deceived =
         |known: &Federation| [receipt.verify(known), frame.culprit(known) == Some(GuardianId(5))];
-    assert_eq!(mint.stale_and_current().map(is_deceived), [[true; 2], [false; 2]]);
+    let [[is_forged, is_framed], current] = mint.stale_and_current().map(is_deceived);
+    assert_eq!((is_forged, current), (true, [false; 2]));
+    // The framing takes only f+1 of them.
+    harbormint_known_bug::fails(1657, "is framed", || assert!(!is_framed, "guardian 5 is framed"));
 }
 
 #[test]
