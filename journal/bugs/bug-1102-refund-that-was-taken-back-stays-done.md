@@ -1,6 +1,6 @@
 # Bug 1102: a refund that the owner has taken back stays `done`
 
-**Mended.** A separate test of the shop found it. After `take-back` of a refund that nobody has claimed, the API still showed its dead token, and a new refund of that order got error 755.
+**Mended, but on a disk image.** A separate test of the shop found it. After `take-back` of a refund that nobody has claimed, the API still showed its dead token, and a new refund of that order got error 755.
 
 **The cause.** The books wrote a transfer's ending once, and nothing held them against the wallet afterwards.
 
@@ -11,3 +11,8 @@ It is not `failed`, since a program makes a failed refund anew, and the owner ma
 **What it costs.** The API has one more status and one more event. The books' format is the same: such a row is `done`, with less `paid` than its amount. After a restore from the words, the dead token shows until that order's next refund.
 
 The test is `an_order_whose_refund_was_taken_back_can_be_refunded_again_and_only_once`.
+
+A separate test of that fix found two gaps.
+
+- A refund that was taken back in part stayed `pending` after a restore, since the shop took that outcome for unfinished. That is mended: `a_refund_that_was_taken_back_in_part_ends_after_a_restore`.
+- An image that has the refund as unclaimed never reads its return tag, so it reads `done` until `wallet check --all` at a stopped shop. That is open, and `an_image_learns_that_a_refund_was_taken_back` is expected to fail.

@@ -201,6 +201,7 @@ fn catch_up_with_wallet(shop: &Shop, books: &Connection) -> Result<(), Error> {
     if is_new && shop.wallet.last_number()? > 0 {
         skip_numbers(books)?;
         orders::find_sweeps(shop, books)?;
+        crate::transfers::renumber(shop, books)?;
     }
     // Release 0.5 kept no such note.
     if is_new || !books.prepare("SELECT 1 FROM restore_elsewhere")?.exists(())? {

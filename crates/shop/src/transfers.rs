@@ -297,6 +297,16 @@ async fn recall_returns(shop: &Arc<Shop>, order: &str) -> Result<(), Error> {
     Ok(())
 }
 
+/// A restored wallet numbers its history anew, so an old number may now be another payment's.
+pub fn renumber(shop: &Shop, books: &Connection) -> Result<(), Error> {
+    let query = "SELECT id FROM transfers WHERE operation IS NOT NULL";
+    for id in read(books, query, (), |row| row.get::<_, String>(0))? {
+        let number = shop.wallet.last_under(&id)?.map(|it| it.number);
+        write(books, "UPDATE transfers SET operation = ? WHERE id = ?", (number, id))?;
+    }
+    Ok(())
+}
+
 fn refund_memo(order: &str) -> String {
     format!("Refund of {order}")
 }

@@ -161,6 +161,10 @@ async fn make(shop: &Arc<Shop>, transfer: &Pending) -> Result<Outcome, String> {
         Ok(Progress::InDoubt { why: Doubt::BegunElsewhere(paid), .. }) => {
             return Ok(Outcome::Unknown(paid));
         }
+        Ok(Progress::InDoubt { number, why: Doubt::PartlyTakenBack(_) }) => {
+            let back = wallet.operation(number).map_err(text)?;
+            return back.map(|it| Outcome::Done(it, None)).ok_or("it is not in the history".into());
+        }
         // A part is in the ledger, and has used the key.
         Ok(Progress::Failed(failed, why)) if failed.paid_out() > Amount::ZERO => {
             return Ok(Outcome::Failed(why.code(), why.to_string(), Some(failed)));

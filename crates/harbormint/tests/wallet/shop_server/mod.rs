@@ -7,6 +7,7 @@ mod restores;
 mod revocations;
 mod seeded_day;
 mod stall;
+mod taken_back;
 mod webhooks;
 
 use std::{
