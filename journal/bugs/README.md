@@ -475,7 +475,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1099](bug-1099-payroll-misses-a-row-behind-a-gap.md): on a restored wallet, a payroll pays a row twice.
 - [1100](bug-1100-replaced-webhook-secret-comes-back.md): a restored shop signs its webhooks with a secret that was replaced.
 - [1101](bug-1101-cancelled-order-is-open-after-a-restore.md): after a restore, a cancelled order takes money, and a removed code sells.
-- [1102](bug-1102-refund-that-was-taken-back-stays-done.md): a refund that the owner has taken back stays `done`.
+- [1102](bug-1102-refund-that-was-taken-back-stays-done.md): a refund that the owner has taken back stays `done`. **Partly mended.**
 - [1103](bug-1103-slips-of-the-shops-queues.md): transfers wait for each other, pauses add up, and two shops share an event's id.
 - [1104](bug-1104-image-before-a-payout.md): an image is not noticed if only a payout of notes at hand came after it.
 - [1105](bug-1105-image-before-a-restore.md): an image from before a restore is never noticed.
@@ -586,11 +586,11 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1480](bug-1480-full-link-collapses-a-gateway.md): a crowd that fills a gateway's link collapses it. **Open.**
 - [1481](bug-1481-slower-tail-with-two-bad.md): with two bad guardians, the slowest requests seemed to take longer than in release 0.5. **Not confirmed.**
 - [1482](bug-1482-thin-links-answer-late.md): a burst on thin links is answered too late. **Open.**
-- [1483](bug-1483-one-address-holds-every-place.md): one address could hold every place at the door.
+- [1483](bug-1483-one-address-holds-every-place.md): one address could hold every place at the door. **Partly mended.**
 - [1484](bug-1484-flood-behind-a-proxy.md): behind a named proxy, one caller had the other members turned away.
 - [1485](bug-1485-slow-line-dials-twice.md): on a slow line without HTTP/2, the wallet took a sound mint for silent.
 - [1486](bug-1486-second-address-is-never-tried.md): a gateway's second address was never tried.
-- [1487](bug-1487-goaway-goes-to-the-guardians.md): an orderly end of an HTTP/2 connection sent a payment to the guardians.
+- [1487](bug-1487-goaway-goes-to-the-guardians.md): an orderly end of an HTTP/2 connection sent a payment to the guardians. **Partly mended.**
 - [1488](bug-1488-socks-proxy-at-port-80.md): a SOCKS proxy with no port was called at port 80.
 - [1490](bug-1490-cash-at-the-counter-is-forgotten.md): the web wallet called words empty whose cash waited at the counter.
 - [1491](bug-1491-teller-is-asked-about-the-last-member.md): the teller's page asked about an earlier member.
@@ -617,3 +617,4 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1658](bug-1658-fork-with-the-reserves-help.md): with a leaver and f cheats, the reserve can fork the ledger. **Open.**
 - [1659](bug-1659-spoiled-lock.md): a payer who does 2^64 work can spoil a final locked token. **Open.**
 - [1661](bug-1661-slips-of-the-rations.md): two slips of the reserve's rations. **Open.**
+- [1662](bug-1662-refunds-number-after-a-restore.md): after a restore, a refund's `operation` named another customer's refund.

@@ -1,6 +1,6 @@
 # Bug 1483: one address could hold every place at the door
 
-**Mended.** A separate test of the gateway found it. Release 0.5 does not have it.
+**Mended, but on a starved host.** A separate test of the gateway found it. Release 0.5 does not have it.
 
 **How it showed.** One address kept 1,500 connections busy and opened 200 more a second, while 100 others kept three busy each. A gateway then cut off 720 of 750 members, and the reserve and a guardian's pages failed in the same way.
 
@@ -17,3 +17,5 @@ The same test read a third fault in the code. Forgetting all debts left those in
 **What it costs.** A look at the fair queue for each payment that cannot be made at once. A gateway has half as much time for visits that pay nobody, and for refusals.
 
 **The tests.** transport: `one_address_cannot_hold_every_place_at_the_door`, `paying_a_long_queue_leaves_time_for_other_work` and `a_flood_gains_nothing_from_being_turned_away_after_debts_are_forgotten`.
+
+**What is left.** At a load average of 330 on 32 cores, a second separate test still had 121 to 470 of 1,800 members turned away in that flood of calls, where release 0.5 only kept them waiting. We suppose that the budget, which goes by the clock, is then again more than the threads can do. It could count calls that are paid at once as running work. No test of ours shows it.

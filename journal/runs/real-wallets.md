@@ -153,3 +153,23 @@ The one generator ran out of open files in the runs that fell, so they do not te
 
 [Bug 1483](../bugs/bug-1483-one-address-holds-every-place.md) halved a gateway's budget for calls that bring no accepted request. Does one gateway still serve 5,000 real wallets, and does the mint still come back from a burst, whose refusals that budget pays for?
 Seven guardians, four gateways and eight generators of 8 cores are to run both workloads, on the code before and after.
+
+They had IFMA and busy hosts. "Before" is `45cb23ce`, and "after" is `d1e1bb31`. No answer was wrong in the runs that could be checked. Each table is in the order of its runs.
+
+| one gateway, real wallets a second | code | served a second | p50, ms | p99, ms | result |
+|---:|---|---:|---:|---:|---|
+| 5,000 | after | 3,969 | 1,623 | 23,773 | **failed** |
+| 5,000 | before | | | | **collapsed:** no generator finished |
+| 5,000 | after | | | | **collapsed:** one generator of eight finished |
+| 3,500 | after | 3,512 | 528 | 717 | passed |
+| 3,500 | before | 3,723 | 524 | 4,280 | **failed** |
+| 3,500 | before | 3,538 | 530 | 6,001 | **failed** |
+
+A fourth run at 3,500, of the code after, was cut off when we gave the machines back. **So 5,000 real wallets have been served in one run of four.** In the first run here the gateway's host took 9% of its time, and its tunnel 1.3 cores.
+
+| `long_overload.toml`, shared connections | served in the burst | p99, ms | "try later", p99 in ms | p99 back after | result |
+|---|---:|---:|---:|---:|---|
+| after | 30,736 | 1,328 | 467 | 21 s | **failed** |
+| before | 31,462 | 1,560 | 1,982 | 17 s | **failed** |
+
+These runs show no cost of the smaller budget.

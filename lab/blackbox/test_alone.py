@@ -204,10 +204,13 @@ class Alone(InTown):
         self.credit_alone()
         self.mint.kill("reserve")
         self.open_the_mint(GUARDIANS)
-        self.restore("monday")
-        amount = self.town.ada("account")["amount"]
-        with fails(1041, "1000 != 6000", self.id()):
-            self.assertEqual(amount, 6000)
+        said = [
+            self.mint.run("reserve", "restore", f"{place}/monday.backup", f"--data=from-{place}")
+            for place in ("papers", "usb")
+        ]
+        earlier, later = (int(re.findall(r"movement (\d+)", it)[0]) for it in said)
+        with fails(1041, "entries are missing", self.id()):
+            self.assertEqual(earlier, later, "entries are missing")
 
     def test_a_restore_finds_the_spare_log_or_says_that_it_is_missing(self) -> None:
         self.mint.run("reserve", "backup", "papers/monday.backup", "--data=data/reserve")
