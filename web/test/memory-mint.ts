@@ -7,7 +7,16 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { JOBS, type Crew } from "../core/crew.ts";
 import { Code } from "../core/errors.ts";
 import { PAGE_NOTICES } from "../core/limits.ts";
-import { Balance, Paid, Reserve, Transfer, Transfers, Verdict } from "../core/net/reserve.ts";
+import {
+  Balance,
+  Enrolled,
+  Enrolment,
+  Paid,
+  Reserve,
+  Transfer,
+  Transfers,
+  Verdict,
+} from "../core/net/reserve.ts";
 import { endorsed, extend, HeadReports, Link, reportedHead } from "../core/protocol/amendments.ts";
 import type { Amendment, Seating } from "../core/protocol/amendments.ts";
 import { bytes32, decode, decodeJson, list, struct, u32, u64, u8 } from "../core/protocol/borsh.ts";
@@ -266,6 +275,7 @@ export class MemoryMint {
       // Like a reserve of release 0.5, which keeps none.
       if (url.includes("/hints")) return new Uint8Array();
       if (path === "transfers") return this.#transfer(body as string);
+      if (path === "members") return enrolled(body as string);
       if (path === "terms") return json({ faucet: true, transfer_fee: this.transferFee });
       if (path === "mints") return this.#paid(body as string);
       return query ? this.#page(account!, Number(query.split("=")[1])) : this.#balance(account!);
@@ -494,6 +504,14 @@ const keys = new Map<Hex, Hex>();
 
 function knownKey(secret: Hex): Hex {
   return keys.get(secret) ?? keys.set(secret, publicKey(secret)).get(secret)!;
+}
+
+/** The member has no cash-out address but that at the counter, which is empty. */
+function enrolled(body: string): Uint8Array {
+  const enrolment = hash("reserve/enrolment", Enrolment.write(JSON.parse(body).statement));
+  const none = { bank: null, cash_out: null, objection: null };
+  const statement = { enrolment, reference: "RF00", counter: "0c".repeat(32), step: 1n, ...none };
+  return signedByReserve("enrolled", Enrolled, statement);
 }
 
 function signedByReserve<T>(name: string, codec: Codec<T>, statement: T): Uint8Array {
