@@ -606,6 +606,9 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1560](bug-1560-operators-ignore-a-failure.md): the benchmark's operators ignored a command that failed.
 - [1561](bug-1561-simulated-operators-wait-for-a-cheat.md): simulated operators waited for ever for a cheat's pledge.
 - [1562](bug-1562-young-mint-waits-for-an-old-row.md): a young mint stays closed, for a row "from before the upgrade". **Open.**
+- [1600](bug-1600-links-dropped-for-a-minute.md): a reserve that heard late of a restart lacked the later links for a minute.
+- [1601](bug-1601-cheats-stay-in-the-first-era.md): the lab's cheats could not attack the ordering of a later era.
+- [1602](bug-1602-damaged-era-file-stops-a-guardian.md): a guardian whose era file was damaged in both copies never started again.
 - [1650](bug-1650-entering-an-era-drops-the-log.md): a backup that enters a later era drops blocks with no copy. **Open.**
 - [1651](bug-1651-true-folder-after-a-reversion.md): after a reversion, a guardian on its true folder ended at every start.
 - [1652](bug-1652-leaver-cannot-return.md): a leaver that a reversion seats again cannot start on its last folder. **Open.**

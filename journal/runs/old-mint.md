@@ -34,7 +34,9 @@ On a new mint, `reserve_rules` failed with seed 160002 and kept with 160003, onc
 | `crowds_at_the_gateways`, once | It served 3 of 20 members amid pipelined calls. **Not explained,** and not repeated |
 | `full_disks`, once of two | One guardian of seven did not begin to wait under a quarter of the margin. **Not explained** |
 
-## The test in CI
+## A test for CI
+
+It is [a patch](../patches/old-mint-in-ci.patch), since it has not been shown never to fail by chance.
 
 It ran twice, on a debug build with the fix of bug 1600. At a load of about 100 it passed in 151 s, of which ageing took about 105.
 At a load of 340 it took 471 s, and `shop_doors` failed: it read the shop's balance while the shop made change. It now waits for that, and then kept its rules in eight runs.

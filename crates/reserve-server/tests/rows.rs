@@ -240,7 +240,8 @@ fn a_rotten_row_gives_way_to_its_guardians_next() {
 fn a_mint_without_rows_has_opened_once_it_may_have_credited_a_deposit() {
     let cast = Cast::new(1);
     let deposit = cast.deposit(5, 0).transfer.id(&cast.dealt.reserve.public());
-    let downgrade = "DROP TABLE opened; DROP TABLE chain; PRAGMA user_version = 5";
+    let downgrade =
+        "DROP TABLE opened; DROP TABLE chain; PRAGMA user_version = 5; PRAGMA application_id = 0";
     for is_upgraded in [false, true] {
         let folder = tempfile::tempdir().unwrap();
         run(&cast, folder.path(), async |reserve, _| {
@@ -422,7 +423,8 @@ fn rot_in_the_flag_of_a_copy_or_a_missing_refusal_stops_the_next_start() {
             Err(Refusal::InsufficientFunds.into())
         );
     };
-    let downgrade = "ALTER TABLE folder DROP checksum; PRAGMA user_version = 7";
+    let downgrade =
+        "ALTER TABLE folder DROP checksum; PRAGMA user_version = 7; PRAGMA application_id = 0";
     for rot in ["DELETE FROM refusals", "UPDATE folder SET is_copy = 0"] {
         for age in ["", downgrade] {
             let folder = tempfile::tempdir().unwrap();
