@@ -621,3 +621,4 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1659](bug-1659-spoiled-lock.md): a payer who does 2^64 work can spoil a final locked token. **Open.**
 - [1661](bug-1661-slips-of-the-rations.md): two slips of the reserve's rations. **Open.**
 - [1662](bug-1662-refunds-number-after-a-restore.md): after a restore, a refund's `operation` named another customer's refund.
+- [1663](bug-1663-a-test-of-a-race-may-not-race.md): a test of two devices that race failed when they did not.

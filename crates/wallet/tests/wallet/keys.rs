@@ -80,28 +80,38 @@ async fn an_image_and_an_heir_report_the_first_payment_and_it_costs_what_was_quo
     }
 }
 
+/// Has two devices of one wallet pay the same keys at once, and tells whether one lost a race.
+async fn two_devices_race(is_payroll: bool) -> bool {
+    let world = World::new(1);
+    let (mut one, bob) = (Member::funded(&world, 1_000).await, Member::new(&world));
+    let (other, network) = (restored(&world, one.seed(), None).await, world.honest());
+    one.read_notices(&network).await.unwrap();
+    one.receive(&network, &crate::token(&world, &[10])).await.unwrap();
+    let payments = each_kind(&bob);
+    let pay = async |payer: &Member| {
+        if is_payroll {
+            return payer.pay_many(&network, &payments).await.unwrap();
+        }
+        for payment in &payments {
+            pays(&world, payer, payment).await;
+        }
+    };
+    join(pay(&one), pay(&other)).await;
+    assert!(payments.iter().all(|it| result(&one, it) == result(&other, it)));
+    assert_eq!(one.holds().spendable.0 + other.holds().spendable.0, 2_024 - 4 * 30);
+    let history = [one.history(99).unwrap(), other.history(99).unwrap()].concat();
+    history.iter().any(|it| it.failure().is_some())
+}
+
 #[tokio::test(start_paused = true)]
 async fn two_devices_with_money_of_their_own_that_pay_at_once_pay_each_key_once() {
     for is_payroll in [false, true] {
-        let world = World::new(1);
-        let (mut one, bob) = (Member::funded(&world, 1_000).await, Member::new(&world));
-        let (other, network) = (restored(&world, one.seed(), None).await, world.honest());
-        one.read_notices(&network).await.unwrap();
-        one.receive(&network, &crate::token(&world, &[10])).await.unwrap();
-        let payments = each_kind(&bob);
-        let pay = async |payer: &Member| {
-            if is_payroll {
-                return payer.pay_many(&network, &payments).await.unwrap();
-            }
-            for payment in &payments {
-                pays(&world, payer, payment).await;
-            }
-        };
-        join(pay(&one), pay(&other)).await;
-        assert!(payments.iter().all(|it| result(&one, it) == result(&other, it)));
-        assert_eq!(one.holds().spendable.0 + other.holds().spendable.0, 2_024 - 4 * 30);
-        let history = [one.history(99).unwrap(), other.history(99).unwrap()].concat();
-        assert!(history.iter().any(|it| it.failure().is_some()), "they have not raced");
+        // Whether they race is left to chance. Each play checks the money.
+        let mut tries = 1;
+        while !two_devices_race(is_payroll).await {
+            assert!(tries < 10, "they have not raced");
+            tries += 1;
+        }
     }
 }
 
