@@ -316,7 +316,14 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
         self.show();
         let inventory = self.freshness.inventory().await;
         self.applier.monitor.show_inventory(inventory);
-        let progress = self.progress();
+        let progress = match self.progress() {
+            // An answer needs a row, and a row of a block without a key could not be compared with
+            // any ledger that has pruned that block. After a power cut it would keep the mint closed.
+            Phase::Live if self.history.first_keyed_height().is_none() => {
+                Phase::Following { blocks_behind: 1 }
+            }
+            progress => progress,
+        };
         self.enter(progress).await
     }
 
@@ -413,6 +420,7 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
         };
         if permissions.may_vote() {
             self.handle.open();
+            self.ask_for_block_keys();
         }
         if permissions.may_answer() && !permissions.was_answering {
             self.keep_pledge(self.place.height).await?;
@@ -424,9 +432,6 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
             self.freshness.halt()?;
         }
         let is_live = permissions.may_answer();
-        if is_live {
-            self.ask_for_block_keys().await;
-        }
         monitor.enter(Lifecycle { permissions, role, progress });
         if self.live.send_if_modified(|live| std::mem::replace(live, is_live) != is_live) {
             cursor.became_known();
@@ -441,9 +446,9 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
     }
 
     /// Has the block keys begin, unless they have.
-    async fn ask_for_block_keys(&mut self) {
+    fn ask_for_block_keys(&mut self) {
         self.has_asked_for_keys = self.has_asked_for_keys
-            || self.applier.state.reader().read().await.books.first_keyed_height().is_some()
+            || self.history.first_keyed_height().is_some()
             || self.lane.try_send(Admitted::block_keys()).is_ok();
     }
 

@@ -5,8 +5,9 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 use commonware_macros::select;
 use harbormint_protocol::GuardianId;
 use harbormint_reserve::TipKeeper;
+use harbormint_testkit::simulator::runtime::Stop;
 
-use crate::world::{World, simulate_one_epoch};
+use crate::world::{World, simulate_one_epoch, simulate_young};
 
 #[test]
 fn a_slow_reserve_is_waited_for_again_after_an_outage() {
@@ -36,6 +37,32 @@ fn a_reserve_that_hangs_holds_up_no_payment_and_shows_in_the_gauge() {
         world.pay_promptly(1).await;
         assert!(world.metric_max("unsecured_blocks") > 0);
     });
+}
+
+/// The blocks that these rows name have been pruned, so only their keys can show them to be the ledger's.
+#[test]
+fn a_mint_opens_after_a_power_cut_though_the_reserve_has_only_its_very_first_rows() {
+    for seed in 0..3 {
+        simulate_young(seed, 4, async |world| {
+            while world.reserve().rows().await.unwrap().rows.is_empty() {
+                world.sleep(Duration::from_millis(1)).await;
+            }
+            slow_down_rows(world, Duration::from_mins(10)).await;
+            world.wait_until_live().await;
+            for _ in 0..4 {
+                world.deposit(1).await;
+            }
+            world.wait_until_level().await;
+            world.sleep(Duration::from_secs(2)).await;
+            for guardian in 0..4 {
+                world.machines[usize::from(guardian)].stop(Stop::PowerCut);
+                world.setups[usize::from(guardian)].run_file.clear().unwrap();
+            }
+            (0..4).for_each(|guardian| world.start(guardian));
+            world.wait_until_live().await;
+            world.deposit(1).await;
+        });
+    }
 }
 
 /// The `delay` is by guardian 0's clock. Two machines' clocks may differ by a fifth in speed.

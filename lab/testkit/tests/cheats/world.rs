@@ -107,15 +107,32 @@ fn simulate_with(
     opening: Option<Opening>,
     test: impl AsyncFnOnce(&mut World),
 ) {
+    simulate_from_the_start(seed, n, epochs, opening, async |world| {
+        world.wait_until_live().await;
+        join_all(world.members.iter_mut().map(Member::deposit)).await;
+        world.wait_until_level().await;
+        test(world).await;
+    });
+}
+
+/// Runs `test` as the guardians of a mint with short epochs start for the first time.
+pub fn simulate_young(seed: u64, n: u8, test: impl AsyncFnOnce(&mut World)) {
+    simulate_from_the_start(seed, n, EpochRules { blocks_max: 2, ..EPOCHS }, None, test);
+}
+
+fn simulate_from_the_start(
+    seed: u64,
+    n: u8,
+    epochs: EpochRules,
+    opening: Option<Opening>,
+    test: impl AsyncFnOnce(&mut World),
+) {
     let config = deterministic::Config::default().with_seed(harbormint_seeds::shifted(seed));
     let config = config.with_cycle(Duration::from_micros(50));
     let config = config.with_timeout(Some(Duration::from_mins(30)));
     deterministic::Runner::new(config).start(async |runtime| {
         let mut world = World::found(runtime, n, epochs, opening).await;
         (0..n).for_each(|guardian| world.start(guardian));
-        world.wait_until_live().await;
-        join_all(world.members.iter_mut().map(Member::deposit)).await;
-        world.wait_until_level().await;
         test(&mut world).await;
     });
 }

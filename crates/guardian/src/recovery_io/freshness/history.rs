@@ -1,6 +1,9 @@
 //! Holds blocks and rows against the ledger. "Contains" goes by hash, however long ago a block was pruned.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 use commonware_utils::sync::Mutex;
 use harbormint_ledger::block_key;
@@ -17,20 +20,33 @@ pub(crate) struct History<E: Runtime> {
     ordering: Handle<Checked>,
     /// The ledger's last block, and those that this run has applied before the block keys began.
     recent: Mutex<BTreeMap<u64, Digest>>,
+    first_keyed_height: OnceLock<u64>,
 }
 
 impl<E: Runtime> History<E> {
     pub fn new(seat: Arc<Seat>, ledger: Arc<Ledger<E>>, ordering: Handle<Checked>) -> Self {
-        Self { seat, ledger, ordering, recent: Mutex::default() }
+        Self {
+            seat,
+            ledger,
+            ordering,
+            recent: Mutex::default(),
+            first_keyed_height: OnceLock::new(),
+        }
     }
 
     /// Notes that the ledger has applied `block`, or has loaded a checkpoint that ends with it.
     pub fn extend(&self, block: BlockRef, first_keyed_height: Option<u64>) {
         let recent = &mut *self.recent.lock();
         if let Some(first) = first_keyed_height {
+            self.first_keyed_height.get_or_init(|| first);
             recent.split_off(&first);
         }
         recent.insert(block.height, block.digest);
+    }
+
+    /// The height of the first block that has a key, once the ledger has come to it.
+    pub fn first_keyed_height(&self) -> Option<u64> {
+        self.first_keyed_height.get().copied()
     }
 
     /// The ledger's last block.

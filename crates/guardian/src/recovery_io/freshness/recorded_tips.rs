@@ -115,6 +115,12 @@ impl<E: Runtime, R: TipKeeper> TipTask<E, R> {
         };
         let mut recorder = Recorder::new(certificate.height());
         self.recorder.until(|it| it.wanted.is_some()).await;
+        // After a jump the newest certificate can still be of a block without a key, which no row may name.
+        let first_keyed_height = self.history.first_keyed_height().unwrap_or_default();
+        if certificate.height() < first_keyed_height {
+            lag.until(|it| it.proof.as_ref().is_some_and(|it| it.height() >= first_keyed_height))
+                .await;
+        }
         let at_the_gate = heard.borrow().clone();
         if let Some(HeardRows { rows, .. }) = at_the_gate
             && self.judge_own(&rows, true).await == Some(Ok(()))
