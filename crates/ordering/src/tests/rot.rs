@@ -1,5 +1,7 @@
 //! Bits that flip in the log and in the vote journal while a guardian is down.
 
+use std::{cell::Cell, ops::Range};
+
 use super::{
     machine::Disk,
     network::{Packet, VOTES},
@@ -143,13 +145,27 @@ fn rot_in_any_open_vote_is_mended_from_its_spare_or_noticed_with_no_peers_help()
 
 #[test]
 fn no_open_vote_is_lost_to_rot_though_a_power_cut_took_the_watermark() {
-    let lose_all = |world: &mut World, node| {
-        kill(world, node);
-        world.nodes[node].disk.take_from(&Disk::default(), "ordering-synced");
-    };
     for nth in 0..4 {
         assert_ne!(rot_in_an_open_vote(nth, 1, lose_unsynced), (Role::Voting, false), "{nth}");
         assert_eq!(rot_in_an_open_vote(nth, 1, lose_all), (Role::Voting, true), "{nth}");
+    }
+}
+
+/// A power cut during a page's last write leaves the same bytes, and must halt nobody.
+#[test]
+fn with_no_watermark_rot_in_both_copies_passes_for_a_tear_only_in_the_last_write_of_a_page() {
+    for nth in 0..4 {
+        let is_in_last_write = Cell::new(false);
+        let stop = |world: &mut World, node: usize| {
+            lose_all(world, node);
+            let (_, contents, vote) = open_vote(world, nth);
+            // A page ends with two checksums, each after the length that it covers.
+            let covered = |at: usize| u16::from_be_bytes([contents[at], contents[at + 1]]);
+            is_in_last_write.set(vote.start >= usize::from(covered(2028).min(covered(2034))));
+        };
+        let (role, _) = rot_in_an_open_vote(nth, 2, stop);
+        let expected = if is_in_last_write.get() { Role::Voting } else { Role::Recovering };
+        assert_eq!(role, expected, "{nth}");
     }
 }
 
@@ -269,25 +285,32 @@ fn rot_in_an_open_vote(
         vote_unheard(world).await;
         stop(world, 0);
 
-        let votes = world.network.links().votes.clone();
-        let mut votes = votes.range(..(1, 0)).rev().flat_map(|((_, view), votes)| {
-            votes.iter().map(|vote| (view.to_be_bytes(), vote[1..].to_vec()))
-        });
-        let (name, vote) = votes.nth(nth).unwrap();
+        let (name, before, vote) = open_vote(world, nth);
         let disk = &world.nodes[0].disk;
-        let (_, contents) = disk.files(JOURNAL).into_iter().find(|it| it.0 == name).unwrap();
-        let at = contents.windows(vote.len()).position(|bytes| bytes == vote).unwrap();
-        (0..copies).for_each(|copy| disk.flip(JOURNAL, &name, copy * 2048 + at + vote.len() - 1));
+        (0..copies).for_each(|copy| disk.flip(JOURNAL, &name, copy * 2048 + vote.end - 1));
         // Alone, it cannot sign the vote anew.
         (1..3).for_each(|node| kill(world, node));
         world.start(0);
         world.wait(100).await;
         let files = world.nodes[0].disk.files(JOURNAL);
-        let is_there = |contents: &[u8]| contents.get(at..at + vote.len()) == Some(&vote);
+        let is_there = |contents: &[u8]| contents.get(vote.clone()) == before.get(vote.clone());
         let is_back = files.iter().any(|it| it.0 == name && is_there(&it.1));
         (1..3).for_each(|node| world.start(node));
         (role_after_probe(world, 0).await, is_back)
     })
+}
+
+/// The name and contents of the file that has guardian 0's `nth` newest vote, and where that is.
+fn open_vote(world: &World, nth: usize) -> ([u8; 8], Vec<u8>, Range<usize>) {
+    let votes = world.network.links().votes.clone();
+    let mut votes = votes.range(..(1, 0)).rev().flat_map(|((_, view), votes)| {
+        votes.iter().map(|vote| (view.to_be_bytes(), vote[1..].to_vec()))
+    });
+    let (name, vote) = votes.nth(nth).unwrap();
+    let disk = &world.nodes[0].disk;
+    let (_, contents) = disk.files(JOURNAL).into_iter().find(|it| it.0 == name).unwrap();
+    let at = contents.windows(vote.len()).position(|bytes| bytes == vote).unwrap();
+    (name, contents, at..at + vote.len())
 }
 
 /// Returns the last view in which guardian 0 has voted, once ordering has stalled.
@@ -309,6 +332,12 @@ fn kill(world: &mut World, node: usize) {
 fn lose_unsynced(world: &mut World, node: usize) {
     world.nodes[node].disk.drop_unsynced();
     world.cut_power(node);
+}
+
+/// Stops it with all that it wrote on its disk, but for the watermarks.
+fn lose_all(world: &mut World, node: usize) {
+    kill(world, node);
+    world.nodes[node].disk.take_from(&Disk::default(), "ordering-synced");
 }
 
 fn has_lost_disk(world: &World, node: usize) -> bool {
