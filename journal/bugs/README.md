@@ -606,3 +606,4 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1560](bug-1560-operators-ignore-a-failure.md): the benchmark's operators ignored a command that failed.
 - [1561](bug-1561-simulated-operators-wait-for-a-cheat.md): simulated operators waited for ever for a cheat's pledge.
 - [1562](bug-1562-young-mint-waits-for-an-old-row.md): a young mint stays closed, for a row "from before the upgrade".
+- [1620](bug-1620-lost-request-goes-round.md): after partitions, ordering can return and then stall for 15 s more. **Open.**

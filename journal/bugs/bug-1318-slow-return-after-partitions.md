@@ -13,7 +13,7 @@ The new timer is the reminder's second: its first repeats one certificate four t
 | votes are repeated | 15, 1, 13, 1, 47, 10, 7, 1 |
 | and requests after 4 s | 2, 5, 2, 3, 2, 3, 4, 3 |
 
-On 100 further seeds the median was 2 s and the longest 9 s. On one seed of another 100, service was back in time, but one guardian still lacked five blocks 15 s later. We did not trace that, and the test gives a laggard the usual 60 s. We did not try the requests alone, or run the trials on real processes again.
+On 100 further seeds the median was 2 s and the longest 9 s. On one seed of another 100, service was back in time, but ordering then [stalled for 15 s more](bug-1620-lost-request-goes-round.md). So the test allows 60 s for all to be delivered. We did not try the requests alone, or run the trials on real processes again.
 
 **The cost.** In a stall each peer gets up to 39 votes every 2 s. If an answer takes over 4 s to cross a link, it may be asked for more often than before. Nothing changes while the timeouts are short, and no message is new.
 
