@@ -55,8 +55,8 @@ fn a_mint_opens_after_a_power_cut_though_the_reserve_has_only_its_very_first_row
             world.wait_until_level().await;
             world.sleep(Duration::from_secs(2)).await;
             for guardian in 0..4 {
-                world.machines[usize::from(guardian)].stop(Stop::PowerCut);
-                world.setups[usize::from(guardian)].run_file.clear().unwrap();
+                world.machines[guardian].stop(Stop::PowerCut);
+                world.setups[guardian].run_file.clear().unwrap();
             }
             (0..4).for_each(|guardian| world.start(guardian));
             world.wait_until_live().await;
