@@ -7,7 +7,7 @@ from asyncio import sleep
 from recovery_scenes import load
 from scenes import checkpoints_agree, quantile, told, two_cheat
 from stage import EVERYONE, NEVER, TINY, scene
-from wire import get_json
+from wire import get_json, now
 
 PART = 11_428 // 7  # of the room for unpaid payouts, each guardian's
 
@@ -123,8 +123,9 @@ async def pruning_past_cheats(s):
             return await certified() >= goal
 
         # Epochs end by their blocks, and none is made while `traffic` waits for its last answers.
+        deadline = now() + 90
         async with load(s):
-            is_reached = await s.until(reached, 90)
+            is_reached = await s.until(reached, deadline - now())
         s.ok(36, "checkpoints are certified while two cheat", is_reached, what)
         await sleep(2)
         await checkpoints_agree(s, honest)

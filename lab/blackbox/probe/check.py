@@ -378,9 +378,7 @@ def judge(x, curves=10**9):
         ok(
             3,
             "a certificate has enough distinct signers, for this request",
-            s.about == about
-            and guardians == sorted(set(guardians))
-            and len(guardians) >= (F + 1 if s.kind == REFUSED else T),
+            s.about == about and guardians == sorted(set(guardians)) and len(guardians) >= T,
             about,
         )
         if sent > audit and s.kind == ACCEPTED:
@@ -483,6 +481,13 @@ def judge(x, curves=10**9):
                 5,
                 "at rest, each guardian alone has the whole ledger",
                 not wrong and p >= newest_receipt(float("inf")),
+                g,
+            )
+        elif t > audit:
+            ok(
+                5,
+                "after the restart, each guardian has every earlier receipt",
+                p >= newest_receipt(min(audit, x.asked[s.about] - 1)),
                 g,
             )
         if g != x.bad or not any(a < t < b for a, b in twins):
@@ -702,6 +707,11 @@ def doctorings(x):
         about=last, body=(max(it.body[0] for it in accepted.values()) - 1, [])
     )
     yield 5, "a guardian is behind at rest", say(behind, t=x.asked[last])
+    early = say(behind._replace(body=(1, [])), t=x.events["rest"][0][0])
+    yield 5, "a guardian has lost receipts in the restart", early
+    *refusal, signers = next(c for c in x.certificates if c[3].kind == REFUSED)
+    few = {"certificates": [*x.certificates, (*refusal, signers[: T - 1])]}
+    yield 3, "a refusal has one signer too few", few
     yield 28, "a guardian answers from an old state", say(reading._replace(body=(1, [])))
     yield (
         6,
