@@ -51,12 +51,14 @@ class AtTheReserve(InTown):
 
         until("they have the whole mirror", is_level)
 
-    def let_strangers_enrol(self, count: int, addresses: int, has_payee: bool) -> None:
+    def let_strangers_enrol(
+        self, count: int, addresses: int, has_payee: bool, at_once: int = CALLS_AT_ONCE
+    ) -> None:
         self.back_up()
         self.mint.kill("reserve")
         self.mint.start_reserve("--trusted-proxies=127.0.0.1")
         self.town.keeper("unmatched")
-        enrol_strangers(self.mint, count, addresses, has_payee)
+        enrol_strangers(self.mint, count, addresses, has_payee, at_once)
 
     def export_a_cash_out_across_a_restore(self, member: Wallet) -> str:
         said = member("cash-out", f"--to={IBANS['cy']}", "--name=Cy Example")
@@ -78,13 +80,13 @@ def records(database: Path) -> list[bytes]:
     return []
 
 
-def enrol_strangers(mint: Mint, count: int, addresses: int, has_payee: bool) -> None:
+def enrol_strangers(mint: Mint, count: int, addresses: int, has_payee: bool, at_once: int) -> None:
     """It writes HTTP by hand, since the library takes longer over each call than the reserve."""
     reserve = json.loads(mint.federation.read_text())["charter"]["reserve"]["identity"]
     place = "127.0.0.1", mint.first_port + RESERVE
     with ExitStack() as held:
-        calls = [held.enter_context(socket.create_connection(place)) for _ in range(CALLS_AT_ONCE)]
-        for first in range(0, count, CALLS_AT_ONCE):
+        calls = [held.enter_context(socket.create_connection(place)) for _ in range(at_once)]
+        for first in range(0, count, at_once):
             for number, call in enumerate(calls, first):
                 call.sendall(enrolment(reserve, number, number % addresses, has_payee))
             for call in calls:

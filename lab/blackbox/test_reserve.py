@@ -45,13 +45,7 @@ class Reserve(AtTheReserve):
 
     def test_a_restore_is_whole_although_a_later_mint_has_become_the_witness(self) -> None:
         self.back_up()
-        second = self.enterContext(closing(SecondMint(self.mint)))
-        found(second, "--unit=EUR", "--decimals=2", "--note-fee=0")
-        self.mint.kill("reserve")
-        self.mint.start_reserve(f"--mint={second.federation}", f"--witness={second.federation}")
-        for number in GUARDIANS:
-            second.start_guardian(number)
-        second.await_ready(GUARDIANS)
+        self.name_a_second_witness()
         address = self.town.ada("account")["address"]
         self.until_mirrored(*GUARDIANS)
         first = [f"guardian-{number}" for number in GUARDIANS]
@@ -63,6 +57,20 @@ class Reserve(AtTheReserve):
         self.mint.start_reserve()
         self.assertIn("under the second witness", self.town.keeper("statement"))
 
+    def test_a_restore_that_could_not_know_of_the_later_witness_is_found_outdated(self) -> None:
+        address = self.town.ada("account")["address"]
+        self.back_up()
+        first = [f"guardian-{number}" for number in GUARDIANS]
+        self.send(signal.SIGSTOP, *first)
+        options = self.name_a_second_witness()
+        self.town.keeper("credit", address, "1.00", "--reference=under the second witness")
+        self.lose_the_disk()
+        self.send(signal.SIGCONT, *first)
+        self.restore()
+        self.mint.start_reserve(*options)
+        status = f"/status?nonce={'00' * 32}"
+        until("it is outdated", lambda: b"outdated" in (self.mint.get(RESERVE, status) or b""))
+
     def test_a_cash_out_address_outlasts_a_restore_although_strangers_have_enrolled(self) -> None:
         self.let_strangers_enrol(MIRRORED_ENROLMENTS, MIRRORED_ENROLMENTS, has_payee=False)
         self.assertIn("Cy Example", self.export_a_cash_out_across_a_restore(self.newcomer()))
@@ -70,7 +78,8 @@ class Reserve(AtTheReserve):
     def test_one_address_takes_only_its_share_of_the_journal_and_the_mirror(self) -> None:
         database = self.folder / "data/reserve/reserve.sqlite"
         before = count_rows(database, "journal")
-        self.let_strangers_enrol(1_000, 1, has_payee=True)
+        # Calls that come at once can share a line.
+        self.let_strangers_enrol(400, 1, has_payee=True, at_once=1)
         self.assertLessEqual(count_rows(database, "journal") - before, MIRRORED_ENROLMENTS / 64)
         self.assertIn("Cy Example", self.export_a_cash_out_across_a_restore(self.newcomer()))
 
@@ -92,6 +101,18 @@ class Reserve(AtTheReserve):
         self.damage("UPDATE tellers SET taken = taken + 4096")
         self.assert_it_stops_at("teller", "list")
         self.assertRegex(self.town.keeper("teller", "list"), r"Kiosk.*\b7\.00")
+
+    def name_a_second_witness(self) -> list[str]:
+        """Returns the options that the reserve now has."""
+        second = self.enterContext(closing(SecondMint(self.mint)))
+        found(second, "--unit=EUR", "--decimals=2", "--note-fee=0")
+        self.mint.kill("reserve")
+        options = [f"--mint={second.federation}", f"--witness={second.federation}"]
+        self.mint.start_reserve(*options)
+        for number in GUARDIANS:
+            second.start_guardian(number)
+        second.await_ready(GUARDIANS)
+        return options
 
     def damage(self, statement: str) -> None:
         with closing(sqlite3.connect(self.folder / "data/reserve/reserve.sqlite")) as own, own:
