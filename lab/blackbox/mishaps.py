@@ -76,6 +76,7 @@ def return_true_folders(ended: Event, bench: Bench, from_s: int, until_s: int) -
     at_gates = sum(LOST_BLOCKS in client.call(f"{url}/ready")[1] for url in urls)
     print(f"{at_gates} wait for lost blocks, and the others have noticed their old folders")
     while not ended.wait(0.2) and time.monotonic() < deadline:
+        assert any(LOST_BLOCKS in client.call(f"{url}/ready")[1] for url in urls), "no gate holds"
         for url in urls:
             assert _waits_for_lost_blocks(url), f"{url} no longer waits"
             status, _ = client.call(f"{url}/report/{'0' * 64}")
@@ -145,7 +146,7 @@ def _is_closed_gateway(url: str) -> bool:
 
 def _waits_for_lost_blocks(url: str) -> bool:
     status, answer = client.call(f"{url}/ready")
-    # The folders are not copied at one instant, so a peer's may hold a vote that its own lacks.
+    # A guardian that has noticed its old folder gives that as its reason instead.
     reasons = LOST_BLOCKS, b"the data folder was empty or old"
     return status == 503 and any(reason in answer for reason in reasons)
 

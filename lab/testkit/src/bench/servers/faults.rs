@@ -65,24 +65,27 @@ impl Servers<'_> {
         Ok(())
     }
 
-    /// Copies the data of every guardian whose disk will be stale.
+    /// Copies the data of every guardian whose disk will be stale. All are paused meanwhile, or
+    /// one's copy could hold a vote that the voter's own lacks.
     pub(super) fn keep_stale_disks(&mut self) -> Result<()> {
         let faults = &self.setup.workload.faults;
-        for guardian in self.processes.local.federation().guardian_ids() {
-            let hits =
-                |fault: &Fault| fault.kind == FaultKind::StaleDisk && fault.may_hit(guardian);
-            let copy = self.folder.stale(guardian);
-            if self.processes.is_here(guardian) && faults.iter().any(hits) && !copy.exists() {
-                self.processes.set_paused(guardian, true)?;
-                let node = Node::Guardian(guardian);
-                if self.processes.local.pid(node).is_some() {
-                    self.processes.local.wait_until_paused(node)?;
-                }
-                copy_data(&self.folder.layout().data(node), &copy)?;
-                self.processes.set_paused(guardian, false)?;
+        let mut guardians = Vec::from_iter(self.processes.local.federation().guardian_ids());
+        guardians.retain(|&guardian| {
+            self.processes.is_here(guardian)
+                && faults.iter().any(|it| it.kind == FaultKind::StaleDisk && it.may_hit(guardian))
+                && !self.folder.stale(guardian).exists()
+        });
+        guardians.iter().try_for_each(|it| self.processes.set_paused(*it, true))?;
+        for node in guardians.iter().copied().map(Node::Guardian) {
+            if self.processes.local.pid(node).is_some() {
+                self.processes.local.wait_until_paused(node)?;
             }
         }
-        Ok(())
+        for &guardian in &guardians {
+            let data = self.folder.layout().data(Node::Guardian(guardian));
+            copy_data(&data, &self.folder.stale(guardian))?;
+        }
+        guardians.iter().try_for_each(|it| self.processes.set_paused(*it, false))
     }
 
     /// Slows the guardians of each `stale_disk` that has a delay, until that fault begins.
