@@ -36,6 +36,8 @@ struct Operators {
     /// Every seat. Those that the run replaces come last, since a newcomer's key file is on one machine only.
     voters: Vec<GuardianId>,
     log: PathBuf,
+    /// Whether the workload has a fault that could explain a failed command.
+    may_repeat: bool,
     /// It is gone once the run is over.
     undone: Weak<Undone>,
 }
@@ -99,6 +101,8 @@ impl Servers<'_> {
             federation: local.federation().clone(),
             voters,
             log: self.folder.logs().join("operators.log"),
+            may_repeat: (faults.iter())
+                .any(|it| !matches!(it.kind, FaultKind::RotateKeys | FaultKind::AddGuardian)),
             undone: Arc::downgrade(&self.undone),
         }
     }
@@ -153,8 +157,11 @@ impl Operators {
         Ok(String::from_utf8(output.stdout)?)
     }
 
-    /// Repeats a step until it succeeds, or the run is over.
+    /// Repeats a step until it succeeds, or the run is over. With no fault, it has one try.
     fn insist<T>(&self, what: String, step: impl Fn() -> Result<T>) -> Result<T> {
+        if !self.may_repeat {
+            return step().context(what);
+        }
         loop {
             let (outcome, undone) = (step(), self.undone.upgrade().context("the run is over")?);
             let Err(error) = &outcome else {
