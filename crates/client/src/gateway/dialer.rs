@@ -211,7 +211,9 @@ mod tests {
             (socket.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
         let sockets = [&full, &live].map(|it| it.local_addr().unwrap());
         let _last = TcpStream::connect(sockets[0]).await.unwrap();
-        let _stream = open_any(HttpConnector::new(), sockets.into_iter()).await.unwrap();
+        let opening = open_any(HttpConnector::new(), sockets.into_iter());
+        let opening = tokio::time::timeout(std::time::Duration::from_secs(30), opening);
+        let _stream = opening.await.expect("the second address is tried in time").unwrap();
         live.accept().await.unwrap();
     }
 }

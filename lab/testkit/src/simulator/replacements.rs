@@ -72,7 +72,12 @@ impl Reseating {
     pub fn obstructor(&self, cluster: &Cluster) -> Option<GuardianId> {
         let ledger = cluster.setup(cluster.honest().next()?).controls.monitor().amendments();
         let federation = cluster.federation.under_roster(self.roster)?;
+        // A first replacement needs no cheat's pledge if t honest guardians stay.
+        let needs_no_cheat = self.roster == 0
+            && !self.seating.resizes()
+            && cluster.honest().filter(|it| *it != self.guardian).count() >= federation.t();
         let silent = match ledger.replacements.current.as_ref().filter(|it| it.is_ready) {
+            Some(_) if needs_no_cheat => return None,
             Some(ready) => ready.awaited(&federation, &[]),
             None => {
                 let sharing =

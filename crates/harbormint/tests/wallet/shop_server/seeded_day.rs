@@ -27,7 +27,7 @@ impl Call {
         let mut first = call().ok();
         while first.as_ref().is_some_and(|made| made["status"] == "pending") {
             let held = it.get("balance");
-            if held["spendable"] == 0 && held["pending"] == 0 {
+            if self.answer.is_none() && held["spendable"] == 0 && held["pending"] == 0 {
                 it.sell(&format!("extra-{}", EXTRA_SALES.fetch_add(1, Relaxed)), 100);
             }
             first = call().ok();
