@@ -16,4 +16,4 @@ That left a mint which got its account only when it became the witness, and afte
 
 **What stays.** If none of the first mint's guardians has heard the reserve since the change, they and the backup hold the same bits as if it had never happened. The folder is then found outdated when it starts with its witness. Once the first mint has pinned a later line, the restore refuses.
 
-**The tests.** reserve-server: `other_witness`, and `test_a_restore_is_whole_although_a_later_mint_has_become_the_witness` in `lab/blackbox/test_reserve.py`.
+**The tests.** reserve-server: `other_witness`, and `test_a_restore_is_whole_although_a_later_mint_has_become_the_witness` in `lab/blackbox/test_reserve.py`. The test after it has the case that stays.

@@ -8,9 +8,16 @@
 |---|---|---|
 | the probe's `stuffing_leader` | On a busy machine it does not end. | Its cheat must keep a term for seven minutes, with a timeout of 250 ms that no option changes. Ordering's `lures::` check the same bound in simulated time. |
 | the campaign `rollbacks` | On a busy machine, requests are open after the 60 s for healing. | The generator itself is then seconds late. A longer time would be a looser limit. |
+| the probe's `mixtures` | At a load average of 350, one run reached its limit of 600 s in its fourth fault, while the mint still served. | A longer time would be a looser limit. |
 | the campaign `together` | On a very busy machine its own power cut can fail, and the reserve then stays dead. | See the last run below. |
 | the probe's `halt_and_back`, `halt_on_a_members_receipt` | The true folders wait if the backups have ordered a block. | That is the product: [bug 1242](bug-1242-true-folders-stay-closed.md). |
 | the package | The units never ran under systemd, nor the release workflow at all. | Neither can run here. |
+
+Three more checks of [the last review](../review-of-the-stricter-checks.md) are still weaker than they could be:
+
+- The test of bug 231 has 40 shared lines, and neither the server nor the real 262,144.
+- The test of bug 1243 runs no guardian.
+- The shop's benchmark has no cheques of release 0.5.
 
 **No test** is expected to fail for these.
 
@@ -28,6 +35,20 @@
 | the probe's `restart_without_history` | It tried no restart before the seal. | It tries three. |
 | ordering's cheats | They met only windows of 8 MiB. | `wide_cheats::` has a flood, a censor and an invalid batch in lanes that may grow to 64. |
 
+That review found that some cures had loosened a check. These are strict again:
+
+| check | now |
+|---|---|
+| the campaign `lost_history` | Some guardian must wait at the gate throughout. The bench pauses all guardians before it copies any folder. Six and seven then waited there in two runs, against one in a run without that. |
+| the simulator's `obstructor` | In a first replacement in which t honest guardians stay, no cheat is replaced for its missing pledge. |
+| `pruning_past_cheats` | Its 90 s include the wait for the load. |
+| the probe's checker | After the last restart, each guardian must have every earlier receipt. A refusal needs t signers. Each rule has a doctored record. |
+| the benchmark's operators | If rotations and additions are the only faults, a command that fails ends the run as failed. No test makes one fail there. |
+| the shop's `seeded_day` | It makes an extra sale only for a call that has had no answer. |
+| the test of bug 1043 | A second one pauses the first mint's guardians before the witness changes. The restored folder must be found outdated. |
+| the test of bug 1047 | 400 payees enrol one at a time, so that none share a line. |
+| `a_name_is_reached_although_its_first_address_is_silent` | It has 30 s. |
+
 `wide_lanes` keeps its 60 ms, since at 40 the narrow window does not bind, and it would compare nothing.
 The store's `an_advance_that_is_given_up_at_any_moment_…` and `a_gateway_and_a_web_wallet_serve_with_the_packages_options` close two more gaps.
 
@@ -38,9 +59,10 @@ The store's `an_advance_that_is_given_up_at_any_moment_…` and `a_gateway_and_a
 | the rule "at rest" in `old_disks` and `mixtures` | It judged readings while other members still redeemed. | The members wait for each other, and for the last payout. From 1 s later, each guardian must have every receipt. |
 | `pruning_past_cheats` | Epochs end by their blocks, and none was made while its traffic waited for the last answers of each second. | Four more members keep reissuing. The limit is still 90 s. |
 | the rule on `/ready` | It blamed a mint that had just opened, before any request could reach it. | The 5 s begin anew when a quorum is back after 3 s or more. This excuses more than before, but only in those 5 s. |
-| `lost_history` | It demanded that one guardian wait at the gate, although all may notice their rollback instead. | Each must still wait for one of those two reasons, and answer nobody. The run prints how many gave each. |
+| `lost_history` | It demanded that one guardian wait at the gate, although all may notice their rollback instead. | The folders were copied one after another. They are now copied at one instant, and the demand stands. |
 
-`pruning_past_cheats` and `mixtures` were then kept once at load averages of 350 to 650, and `lost_history` once with all seven noticing their rollback. Such a run does not try the gate.
+`pruning_past_cheats` and `mixtures` were then kept once at load averages of 350 to 650.
+`operators_repeat_a_command_that_has_failed` and the test of a token behind a silent reserve have limits in real time, so they run last, on a quiet machine.
 
 ## Runs of `together`
 
