@@ -8,8 +8,10 @@
 
 **The fix.** In both wallets, a payment that could be made offline waits for the mint as long as any other, which is 30 s by default. After 5 s it probes the gateways, and gives up at once if none can be reached. It uses the existing two durations.
 
-**What it costs.** If the mint is down behind a live gateway, or the network swallows every packet, a token takes 30 s in the web wallet, and 35 s on the command line, where it took 5 s. `--offline` and a browser that is offline wait for nothing. The web wallet waits only 5 s again once its upkeep has just waited the mint out, so that a market can go on through an outage.
+**What it costs.** If the mint is down behind a live gateway, or the network swallows every packet, a token takes 30 s in the web wallet, and 35 s on the command line, where it took 5 s. `--offline` and a browser that is offline wait for nothing.
 
-**The limit.** A mint that answers after the timeout and one that never does have sent the wallet the same bits: none. The token is then made as if offline, with its warning, and its payee is refused on reaching the mint. The same holds for the first slow answer after an outage that the web wallet has waited out.
+At first the web wallet waited only 5 s again once its upkeep had waited the mint out, so that a market could go on through an outage. [A separate review](../review-of-the-tilt-and-the-limits.md) found that this was the same bug for a mint that comes back slowly. Now each payment waits, so a member who wants no wait in an outage must take the phone offline.
+
+**The limit.** A mint that answers after the timeout and one that never does have sent the wallet the same bits: none. The token is then made as if offline, with its warning, and its payee is refused on reaching the mint.
 
 **The tests** are in `web/test/slow-mint.test.ts` and `crates/harbormint/tests/wallet/slow_mint.rs`. "a mint that comes back slowly does not hide from a payer that its token is worthless" has the limit.

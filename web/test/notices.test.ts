@@ -160,16 +160,13 @@ for (const silent of [1, 3]) {
   });
 }
 
-test("a mint that comes back slowly does not hide from a payer that its token is worthless", async (t) => {
+test("a mint that comes back too late does not hide from a payer that its token is worthless", async (t) => {
   const world = new Simulation(t);
   const phone = await overtaken(world);
-  phone.network = without(/./);
+  phone.network = () => Promise.reject(new TypeError("no route"));
   await world.run((await phone.start()).wallet.resume());
-  phone.network = (call) =>
-    new Promise((resolve) => setTimeout(resolve, NOTICES_WAIT_MS)).then(() =>
-      without(/^second/)(call),
-    );
   const payment = await world.run(phone.wallet.send(16n));
+  phone.network = without(/^second/);
   const { number } = payment;
   assert.match(wordingOf(payment).warning!, /has not confirmed/);
   await world.pass(4 * NOTICES_WAIT_MS);

@@ -20,7 +20,22 @@ test("a copy hands out no spent note while the mint is slow", async (t) => {
   await assert.rejects(world.run(copy.wallet.send(1000n)), { code: 712 });
 });
 
-test("a payment waits for a silent mint once, and not for gateways that cannot be reached", async (t) => {
+test("a copy hands out no spent note when the mint comes back slowly from an outage", async (t) => {
+  const world = new Simulation(t);
+  const [ada, bo] = [await world.member(1000n), await world.member()];
+  const copy = await world.copyOf(ada);
+  ada.network = copy.network = without(/./);
+  await world.run(bo.wallet.receive((await world.run(ada.wallet.send(16n))).token!));
+  await world.run((await copy.start()).wallet.resume());
+
+  copy.network = async (call) => {
+    await new Promise((resolve) => setTimeout(resolve, NOTICES_WAIT_MS + 1000));
+    return SOUND(call);
+  };
+  await assert.rejects(world.run(copy.wallet.send(1000n)), { code: 712 });
+});
+
+test("a payment waits for a silent mint each time, and not for gateways that cannot be reached", async (t) => {
   const world = new Simulation(t);
   const ada = await world.member(1000n);
   const waitOf = async ({ wallet }: Device) => {
@@ -33,5 +48,5 @@ test("a payment waits for a silent mint once, and not for gateways that cannot b
   ada.network = without(/./);
   assert((await waitOf(await ada.start())) >= TIMEOUT_MS);
   await world.run(ada.wallet.resume());
-  assert((await waitOf(ada)) < NOTICES_WAIT_MS + 1000);
+  assert((await waitOf(ada)) >= TIMEOUT_MS);
 });

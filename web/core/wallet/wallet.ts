@@ -374,7 +374,7 @@ export class Wallet {
    */
   async send(amount: bigint, signal?: AbortSignal, feeMax?: bigint): Promise<Started> {
     checkAmount("send", amount, this.mint);
-    const isOnline = await catchUpToPay(this.#context, this.#upkeep.isMintDown);
+    const isOnline = await catchUpToPay(this.#context);
     return started(
       await beginSend(this.#context, this.#runner, { amount, isOnline, signal, feeMax }),
     );
@@ -408,9 +408,8 @@ export class Wallet {
     await this.#runner.sync();
     const opened = await openRequest(this.#context, request);
     checkAmount("send", opened.terms.amount, this.mint);
-    const how = { isLocked, isMintDown: this.#upkeep.isMintDown };
     const payment = await this.finish(
-      await beginAnswer(this.#context, this.#runner, opened, { signal, feeMax }, how),
+      await beginAnswer(this.#context, this.#runner, opened, { signal, feeMax }, isLocked),
     );
     if (payment.progress !== "failed") return payment;
     const first = await this.#look((it) => paymentFor(it, opened.terms)).catch(() => {});

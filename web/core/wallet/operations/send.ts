@@ -104,7 +104,7 @@ export async function beginAnswer(
   runner: Runner,
   request: PaymentRequest,
   limits: Pick<Payment, "signal" | "feeMax">,
-  { isLocked, isMintDown }: { isLocked?: boolean; isMintDown: boolean },
+  isLocked?: boolean,
 ): Promise<Operation> {
   const { amount, payee } = request.terms;
   const { tag } = placeOfPayment(context.secrets, request.terms);
@@ -113,11 +113,7 @@ export async function beginAnswer(
   const list = async () => record && runner.update(await findPayment(context, request, record));
   // The ledger would refuse a second payment, but only after the fee for its pointer. A question about a
   // shop's tag would tie the member's network address to that order.
-  const isOnline = await catchUpToPay(
-    context,
-    isMintDown,
-    request.terms.deliverTo ? undefined : look,
-  );
+  const isOnline = await catchUpToPay(context, request.terms.deliverTo ? undefined : look);
   await list();
   if (isOnline && !request.terms.deliverTo) await listEarlierLocks(context);
   const order = { amount, request, isOnline, ...limits };

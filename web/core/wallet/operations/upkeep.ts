@@ -16,7 +16,6 @@ export class Upkeep {
   /** `resume` got no answer when it last read the restore notices. */
   isMintSilent = false;
   #caughtUpMs = -Infinity;
-  #waitedOutMs = -Infinity;
   #surveyedMs = -Infinity;
   #surveyTriedMs = -Infinity;
 
@@ -24,12 +23,6 @@ export class Upkeep {
     private readonly context: Context,
     private readonly runner: Runner,
   ) {}
-
-  /** `resume` has just waited for the mint in vain, as long as a payment would. */
-  get isMintDown(): boolean {
-    const { patienceMs } = this.context.gateways.connection;
-    return this.isMintSilent && !hasPassed(patienceMs + NOTICES_INTERVAL_MS, this.#waitedOutMs);
-  }
 
   /** Before money moves. It throws unless a quorum answers. */
   async catchUp(): Promise<void> {
@@ -79,11 +72,8 @@ export class Upkeep {
   }
 
   async #listen(): Promise<void> {
-    const [beganMs, { patienceMs }] = [Date.now(), this.context.gateways.connection];
     await this.catchUp().catch((error: unknown) => {
       ignoreSilence(error);
-      // A device that was offline has learnt nothing about the mint. Timers may fire a little early.
-      this.#waitedOutMs = hasPassed(0.9 * patienceMs, beganMs) ? Date.now() : -Infinity;
       this.isMintSilent = true;
     });
   }

@@ -29,11 +29,10 @@ export async function catchUp(context: Context): Promise<void> {
 
 /**
  * Before a token is made. Returns whether the mint has answered. A slow one may know the notes to be spent, so
- * this gives up early only if no gateway can be reached, or the mint `isDown`. It then goes on asking.
+ * this gives up early only if no gateway can be reached. It then goes on asking.
  */
 export async function catchUpToPay(
   context: Context,
-  isDown: boolean,
   alsoAsk?: (context: Context) => Promise<unknown>,
 ): Promise<boolean> {
   // The last gateway must have time to answer, whatever the others do.
@@ -47,7 +46,7 @@ export async function catchUpToPay(
   const over = new AbortController();
   const late = sleep(NOTICES_WAIT_MS, over.signal);
   const hopeless = late.then(async () => {
-    if (!isDown) await untilCutOff(connection, urls, over.signal);
+    await untilCutOff(connection, urls, over.signal);
     return false;
   });
   const isAnswered = await Promise.race([succeeds(reading), hopeless]);
