@@ -399,7 +399,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [893](bug-893-unlisted-word-strikes-a-row.md): a payroll paid a row that an unlisted word struck out.
 - [899](bug-899-one-address-one-root.md): a payee that reuses an address recognizes a payer.
 - [900](bug-900-restored-reserve-exports-again.md): a restored reserve exported a payout again.
-- [905](bug-905-cashed-cheque-is-never-swept.md): a shop calls an order paid, and lacks its money.
+- [905](bug-905-cashed-cheque-is-never-swept.md): a shop calls an order paid, and lacks its money. **Partly mended.**
 - [901, 902](bug-901-restore-loses-later-entries.md): a restore lost all entries since the backup.
 - [906](bug-906-stall-after-repaired-logs.md): no block is ordered after a log was repaired.
 - [1000](bug-1000-no-restart-after-a-change-of-guardians.md): after a change of guardians, a sealed mint could never be restarted.
@@ -471,10 +471,10 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1095](bug-1095-statement-leaves-money-out.md): after a restore, the shop's statement does not add up.
 - [1096](bug-1096-shops-pages-count-cents.md): by its manual, a shop sells at a hundredth of its prices.
 - [1097](bug-1097-till-reads-older-sales.md): a till's key reads older sales.
-- [1098](bug-1098-shop-answers-from-an-old-image.md): a shop on an old disk image takes a removed key, and answers from its old state.
+- [1098](bug-1098-shop-answers-from-an-old-image.md): a shop on an old disk image takes a removed key, and answers from its old state. **Partly mended.**
 - [1099](bug-1099-payroll-misses-a-row-behind-a-gap.md): on a restored wallet, a payroll pays a row twice.
-- [1100](bug-1100-replaced-webhook-secret-comes-back.md): a restored shop signs its webhooks with a secret that was replaced.
-- [1101](bug-1101-cancelled-order-is-open-after-a-restore.md): after a restore, a cancelled order takes money, and a removed code sells.
+- [1100](bug-1100-replaced-webhook-secret-comes-back.md): a restored shop signs its webhooks with a secret that was replaced. **Partly mended.**
+- [1101](bug-1101-cancelled-order-is-open-after-a-restore.md): after a restore, a cancelled order takes money, and a removed code sells. **Partly mended.**
 - [1102](bug-1102-refund-that-was-taken-back-stays-done.md): a refund that the owner has taken back stays `done`.
 - [1103](bug-1103-slips-of-the-shops-queues.md): transfers wait for each other, pauses add up, and two shops share an event's id.
 - [1104](bug-1104-image-before-a-payout.md): an image is not noticed if only a payout of notes at hand came after it.
@@ -606,3 +606,5 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1560](bug-1560-operators-ignore-a-failure.md): the benchmark's operators ignored a command that failed.
 - [1561](bug-1561-simulated-operators-wait-for-a-cheat.md): simulated operators waited for ever for a cheat's pledge.
 - [1562](bug-1562-young-mint-waits-for-an-old-row.md): a young mint stays closed, for a row "from before the upgrade". **Open.**
+- [1640](bug-1640-paid-order-is-open-after-a-restore.md): an order that was paid is open after a restore. **Partly mended.**
+- [1641](bug-1641-command-keeps-the-shop-from-starting.md): `key remove` at a stopped shop makes its start fail.

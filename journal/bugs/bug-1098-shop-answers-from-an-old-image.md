@@ -1,6 +1,6 @@
 # Bug 1098: a shop on an old disk image takes a removed key, and answers from its old state
 
-**Mended,** with [a limit](#the-limit). A separate test of the shop found it.
+**Partly mended:** see [what is open](#what-is-open). A separate test of the shop found it.
 
 A removed API key paid 60.00 to its holder. The balance lacked all later sales for good, an order was refunded twice, and events got numbers that had been used.
 
@@ -30,8 +30,13 @@ The test is `a_shop_on_an_old_image_voids_its_keys_and_catches_up_before_it_answ
 
 The removal of a key now files a mark, as [other revocations](bug-1101-cancelled-order-is-open-after-a-restore.md) do. That takes the wallet's next tag, so any older image is noticed. The test is `a_key_that_was_removed_at_a_running_shop_stays_removed_on_an_image`.
 
-`key remove` waits for that mark. If the shop is stopped, the command opens the wallet, makes sure that the folder is no image, and files the mark itself (`crates/shop/src/owner.rs`). It then holds the wallet, so the shop cannot start for that moment, or for 15 s if the mint is down. The test is `a_key_that_was_removed_at_a_stopped_shop_stays_removed_on_an_image`.
+`key remove` waits for that mark. If the shop is stopped, the command opens the wallet, makes sure that the folder is no image, and files the mark itself (`crates/shop/src/owner.rs`). It then holds the wallet, so [a start waits](bug-1641-command-keeps-the-shop-from-starting.md) for that moment, or for 15 s if the mint is down. The test is `a_key_that_was_removed_at_a_stopped_shop_stays_removed_on_an_image`.
+
+## What is open
+
+A shop that its own payout has emptied files no mark, so an image from before a key's removal goes unnoticed. [A separate review](../review-of-the-tilt-and-the-limits.md) found that this is a choice, since the shop could keep small notes back. That has not been tried, and a payout could then no longer take the whole balance.
+`a_key_that_was_removed_after_a_whole_payout_stays_removed_on_an_image` is expected to fail.
 
 ## The limit
 
-A shop that is empty, or cannot reach its mint, can file nothing, and the command says so. If the machine goes back before the shop has caught up on that, its folder and the ledger are exactly those of a shop that was only stopped. That one must keep its keys, as each test that restarts a shop asserts.
+A shop that has never held a note, or cannot reach its mint, can file nothing, and the command says so. If the machine goes back before the shop has caught up on that, its folder and the ledger are exactly those of a shop that was only stopped. That one must keep its keys, as each test that restarts a shop asserts.

@@ -1,6 +1,6 @@
 # Bug 905: a shop calls an order paid, and lacks its money
 
-**Mended,** with [two limits](#the-limits). The probe's `shop_through_disasters` found it on `644b9cc1`, with seed 508413, in one of its three runs.
+**Partly mended:** see [what is open](#what-is-open). The probe's `shop_through_disasters` found it on `644b9cc1`, with seed 508413, in one of its three runs.
 
 Two wallets raced to pay an order of 125. The shop was killed, and started on an image of its folder from before that order.
 In the end the shop's books called the order `paid`, and one payer held a proof. But the shop's words found 2,903, where its payers had proofs for 3,028.
@@ -53,8 +53,19 @@ Each such cheque costs the shop one change and one more round of the mint. The m
 | Filing the mark after the answer | A restore could then undo an order that had been called paid. |
 | Filing the root as a mark before the cashing | Anybody could spend the shop's fees with spent cheques, and an empty shop has no note for it. |
 
+## What is open
+
+[A separate review](../review-of-the-tilt-and-the-limits.md) found that three cases are no limits. None of their cures has been tried.
+
+| Case | Cure |
+|---|---|
+| A printed code's order has a random id. If the shop is lost between its cashing and its sweep, nothing in the backup or the words leads to its tag. | Derive the id from a counter. |
+| So lost, a shop that held a note cannot sweep a cheque of 0.5. | File its root before the cashing. |
+| An order that release 0.5 has made counts as paid by its record alone, also if this release has cashed it and not swept it. | A mark at the upgrade would date later cashings. |
+
+In the first two the shop has never called the order `paid`, and the payer's next delivery brings the money.
+`a_printed_codes_cheque_that_a_lost_shop_has_only_cashed_is_swept_without_its_payer` shows the first, and is expected to fail. The others have no such test.
+
 ## The limits
 
-An order that release 0.5 has made may have been swept by that release, which filed no mark. Swept or not, the ledger and the words are the same, so its record still counts as its payment. Nearly all were swept, and a new shop can add to them only with the orders that were open at its upgrade.
-
-A printed code's order has a random id. If it is cashed after the backup and the shop is lost before the sweep, nothing in the books or the words leads to its tag, so that history and one with no such sale look the same. The shop has never called it `paid`, and its payer's wallet goes on delivering it. `a_restored_shop_owns_to_each_payment_takes_no_second_one_and_keeps_its_open_orders` shows that such a delivery brings the money.
+Release 0.5 filed no mark for the cheques that it cashed. Swept or not, the ledger and the words are the same, so their records count as payments. A shop that holds no note can file nothing before it cashes a cheque of 0.5.

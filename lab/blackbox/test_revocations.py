@@ -1,10 +1,12 @@
 """A shop's backup brings back the orders and codes that were in use, and no others."""
 
 import json
+import os
 import shutil
 import signal
 import sqlite3
 from contextlib import closing
+from pathlib import Path
 
 from test_town import InTown
 from upgrade.mint import HTTP, PATIENCE_S, SHOP, until
@@ -61,6 +63,23 @@ class Revocations(InTown):
         self.put_back()
         until("it is refused again", lambda: town.shop("orders/new")["status"] != "pending")
         self.assertEqual(town.shop("orders/new")["status"], "cancelled")
+
+    def test_a_start_waits_for_a_command_that_has_the_wallet(self) -> None:
+        self.mint.run("shop", "--data=shop", "key", "add", "old")
+        for number in range(3):
+            self.mint.kill(f"guardian-{number}")
+        self.mint.start("removal", "shop", "--data=shop", "key", "remove", "old")
+        removal = self.mint.processes["removal"]
+
+        def has_wallet() -> bool:
+            files = Path(f"/proc/{removal.pid}/fd").glob("*")
+            return any("/shop/wallet/" in os.path.realpath(it) for it in files)
+
+        until("the command has the wallet", has_wallet)
+        self.mint.start("shop", "shop", "--data=shop", f"--listen={self.mint.address(SHOP)}")
+        removal.wait()
+        self.assertIsNone(self.mint.processes["shop"].poll())
+        until("the shop is ready", lambda: self.mint.get(SHOP, "/ready") is not None)
 
     def marks_due(self) -> int:
         with closing(sqlite3.connect(self.folder / "shop/shop.sqlite")) as books:

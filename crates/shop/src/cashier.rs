@@ -18,7 +18,7 @@ use crate::{
         BATCH_SPACING, BATCH_TOKENS_MAX, BATCHES_AT_ONCE_MAX, MINT_TIMEOUT, RETRY_DELAY,
         UPKEEP_INTERVAL,
     },
-    orders, recall,
+    orders, recall, revocations,
     shop::{Paid, Queue, Shop, Stage, insist},
 };
 
@@ -70,17 +70,17 @@ async fn take(shop: &Arc<Shop>, delivery: Arc<Delivery>) -> Result<Option<ShopRe
     recorded.await.map(|()| refusal)
 }
 
-/// Without that mark, a restored shop would not call the order paid.
+/// Without that mark, a restored shop would not call the order paid. If it cannot be filed now, it stays due.
 async fn mark_swept(shop: &Shop, payee: &Payee) -> Result<(), Error> {
     use wallet::Error::{ChangeUnfinished, InsufficientFunds, NoAnswer};
-    // Refunds wait for the same turn in the wallet, and so behind one of these at most.
     let _turn = shop.cashier.marking.lock().await;
     while let Err(error) = shop.wallet.mark_swept(&shop.network(), payee).await {
         warn!(%error, "the sweep of an old wallet's cheque is not in the ledger");
         let may_pass =
             matches!(error, NoAnswer { .. } | ChangeUnfinished { .. } | InsufficientFunds(_));
         if !may_pass || shop.holds_nothing()? {
-            break;
+            let payee = *payee;
+            return shop.books.run(move |books| revocations::note_swept(books, &payee)).await;
         }
         sleep(RETRY_DELAY).await;
     }

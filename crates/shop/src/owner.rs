@@ -1,6 +1,6 @@
 //! Filing what an owner's command has taken back, whether the shop runs or not.
 
-use std::{path::Path, thread::sleep, time::Instant};
+use std::{fs::File, io, path::Path, thread::sleep, time::Instant};
 
 use anyhow::{Result, bail, ensure};
 use harbormint_transport::http::proxy::Proxy;
@@ -18,8 +18,12 @@ use crate::{
 /// If it fails, the shop files them when it can. Any `gateways` take the place of the wallet's.
 pub fn file_revocations(folder: &Path, gateways: &[String]) -> Result<()> {
     let mut books = Database::open(folder)?;
+    let turn = wait_for_turn(folder)?;
     let wallet = match Wallet::open(&folder.join("wallet")) {
-        Err(wallet::Error::InUse(_)) => return wait_for_shop(&mut books),
+        Err(wallet::Error::InUse(_)) => {
+            drop(turn);
+            return wait_for_shop(&mut books);
+        }
         opened => opened?,
     };
     let is_restoring = wallet.pending()?.iter().any(|it| matches!(it.kind, Kind::Restore(_)));
@@ -37,6 +41,12 @@ pub fn file_revocations(folder: &Path, gateways: &[String]) -> Result<()> {
         }
         Ok(wallet.keep_amendments()?)
     })
+}
+
+/// A command keeps its turn while it has the wallet, so a start waits for that, but not for another shop.
+pub fn wait_for_turn(folder: &Path) -> io::Result<File> {
+    let turn = File::open(folder)?;
+    turn.lock().map(|()| turn)
 }
 
 fn wait_for_shop(books: &mut Database) -> Result<()> {

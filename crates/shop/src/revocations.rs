@@ -4,10 +4,11 @@
 //! Each such *subject* has a list of marks in the ledger, and the last says whether it is revoked. A mark
 //! costs a fee and a request, so an order gets one only if a backup could bring it back.
 //! A backup voids all keys anyway, so a key's mark is never read. It only gives an older image away.
+//! The sweep of an old wallet's cheque waits in the same queue, if the shop had no note to file it with.
 
 use std::sync::Arc;
 
-use harbormint_protocol::Amount;
+use harbormint_protocol::{Amount, Payee};
 use harbormint_reserve::HttpReserve;
 use harbormint_wallet::{self as wallet, KeyUse, Mark, Network, Route, Wallet};
 use rusqlite::Connection;
@@ -57,6 +58,12 @@ pub fn revoke_key(books: &Connection) -> Result<(), Error> {
 /// Has `text` filed under the key of a secret that it replaces. Neither has a space.
 pub fn revoke_secret(books: &Connection, key: &str, text: &str) -> Result<(), Error> {
     let subject = format!("secret {key} {text}");
+    write(books, "REPLACE INTO revocable VALUES (?, 0, 'revoked', 0)", [subject]).map(drop)
+}
+
+/// Has the sweep of the cheque for `payee` filed, once the shop has a note for that.
+pub fn note_swept(books: &Connection, payee: &Payee) -> Result<(), Error> {
+    let subject = format!("swept {payee}");
     write(books, "REPLACE INTO revocable VALUES (?, 0, 'revoked', 0)", [subject]).map(drop)
 }
 
@@ -179,6 +186,9 @@ pub async fn mark(
     subject: &str,
     text: &str,
 ) -> Result<(), wallet::Error> {
+    if let Some(Ok(payee)) = subject.strip_prefix("swept ").map(str::parse::<Payee>) {
+        return wallet.mark_swept(network, &payee).await;
+    }
     let secret = subject.strip_prefix("secret ").and_then(|it| it.split_once(' '));
     let (key, mark) = match secret {
         Some((key, text)) => {

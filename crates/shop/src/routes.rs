@@ -122,15 +122,11 @@ async fn authorize(
         let key = key.clone();
         shop.books.run(move |books| api_keys::role_of(books, &key))
     };
-    // The folder may yet prove to be an old image.
+    // The folder may yet prove to be an old image, whose keys are void. What the mint is called is no secret.
     let may_be_void = !shop.has_reached(Stage::Asking);
     let mut role = look_up().await?;
-    if may_be_void && needs_sure_key(&call, needed) {
-        let reached = shop.reach(Stage::Asking).await;
-        // A program follows the events through an outage too, and they hold no token.
-        if call.uri().path() != "/v1/events" {
-            reached?;
-        }
+    if may_be_void && call.uri().path() != "/v1/mint" {
+        shop.reach(Stage::Asking).await?;
         role = look_up().await?;
     }
     if role != needed && role != Role::Owner {
@@ -143,20 +139,8 @@ async fn authorize(
     }
     call.extensions_mut().insert(role);
     let mut response = next.run(call).await;
-    if may_be_void {
-        look_up().await?;
-    }
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     Ok(response)
-}
-
-/// Whether a call moves or shows money, makes a code or undoes something. The books may answer others while the mint is down.
-fn needs_sure_key(call: &Request, needed: Role) -> bool {
-    match (call.uri().path(), needed) {
-        ("/v1/orders", _) => false,
-        (_, Role::Owner) => true,
-        (_, Role::Till) => call.method() == Method::POST,
-    }
 }
 
 async fn pay(State(shop): Shared, body: Body) -> Answer {
@@ -357,6 +341,8 @@ async fn create_transfer(
 ) -> Answer<Transfer> {
     let (key, asked) = (IdempotencyKey::of(&headers)?, read_json(body).await?);
     let deadline = Instant::now() + PATIENCE;
+    // It may take the last note, so the marks that wait for one go first.
+    drop(timeout_at(deadline, shop.cashier.marking.lock()).await);
     let id = transfers::create(&shop, key, order.clone(), asked).await?;
     match wait_for_transfer(&shop, TransferPath { id, order }, deadline).await {
         // The treasurer has found another payment under its key.

@@ -29,7 +29,7 @@ use crate::{
         SPARE_DESCRIPTORS, WEBHOOK_TIMEOUT,
     },
     metrics::Metrics,
-    orders, recall, revocations, routes,
+    orders, owner, recall, revocations, routes,
     shop::{Cashier, Changes, Shop, Stage, Ways},
     transfers, treasurer,
     webhooks::{self, Webhook},
@@ -42,7 +42,9 @@ pub fn serve(folder: &Path, config: Config) -> Result<()> {
     // The wallet would pass over a gateway that it cannot use, and call the guardians.
     config.gateway.iter().try_for_each(|url| check_gateway_via(url, &proxy))?;
     let wallet_folder = folder.join("wallet");
+    let turn = owner::wait_for_turn(folder)?;
     let wallet = open_wallet(&wallet_folder, &mut books, &config, &proxy)?;
+    drop(turn);
     let unit = wallet.federation().charter().unit.clone();
     let runtime = |threads| {
         let unit = unit.clone();

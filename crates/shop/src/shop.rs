@@ -102,6 +102,7 @@ impl Ways {
 pub struct Cashier {
     pub threads: Handle,
     pub cashings: Semaphore,
+    /// Held while the sweep of an old wallet's cheque is filed. Those who wait keep their order.
     pub marking: Mutex<()>,
     pub sweeps: mpsc::UnboundedSender<Sweep>,
     pub questions: mpsc::UnboundedSender<Question>,

@@ -7,6 +7,7 @@ mod restores;
 mod revocations;
 mod seeded_day;
 mod stall;
+mod sweeps;
 mod webhooks;
 
 use std::{
@@ -254,7 +255,11 @@ fn each_token_pays_one_order_once_through_kills_and_a_lost_quorum() {
             (0..tokens.len()).map(|at| [0, 0, 1].map(|which| pay(at, which))).collect();
         while api.get("/v1/orders?status=pending").unwrap()["data"][3].is_null() {}
         shop.restart().unwrap();
-        let paid_without_a_quorum = events(api, "order.paid");
+        let early_events = api.get("/v1/events").unwrap();
+        let books = rusqlite::Connection::open(shop.folder.join("shop.sqlite")).unwrap();
+        let query = "SELECT count(*) FROM events WHERE type = 'order.paid'";
+        let paid_without_a_quorum: u32 = books.query_row(query, (), |row| row.get(0)).unwrap();
+        drop(books);
         lost.iter().for_each(|guardian| local.resume(*guardian).unwrap());
         for round in 0..20 {
             released.fetch_add(1, Relaxed);
@@ -262,6 +267,7 @@ fn each_token_pays_one_order_once_through_kills_and_a_lost_quorum() {
             shop.restart().unwrap();
         }
         assert_eq!(paid_without_a_quorum, 0);
+        assert_eq!(early_events["error"]["code"], 757, "{early_events}");
         payers.into_iter().map(|three| three.map(|payer| payer.join().unwrap())).collect()
     });
 

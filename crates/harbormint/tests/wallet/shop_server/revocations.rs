@@ -1,14 +1,16 @@
 //! A cancelled order, a removed code or key and a replaced secret stay so when older books come back.
 
+use harbormint_known_bug::fails;
+
 use super::{going_back::go_back, restores::Business, *};
 
-fn make_code(it: &Business, memo: &str) -> String {
+pub fn make_code(it: &Business, memo: &str) -> String {
     let code = it.post("codes", "any", &json!({ "memo": memo, "amount": 300 }));
     code["id"].as_str().unwrap().into()
 }
 
 /// Waits until the shop has filed every mark that is due.
-fn until_filed(it: &Business) {
+pub fn until_filed(it: &Business) {
     let books = rusqlite::Connection::open(it.shop.folder.join("shop.sqlite")).unwrap();
     poll(|| Ok(!books.prepare("SELECT 1 FROM revocable WHERE due IS NOT NULL")?.exists(())?))
         .unwrap();
@@ -146,10 +148,9 @@ fn a_removed_code_that_no_backup_has_stays_removed_on_an_image() {
 }
 
 #[test]
-fn while_the_mint_is_down_a_removed_key_makes_no_code_on_an_image_and_reads_no_token() {
+fn while_the_mint_is_down_a_removed_key_makes_no_code_on_an_image_and_reads_nothing() {
     let mut it = Business::open(0);
     it.sell("A", 2500);
-    let token = it.post("orders/A/refunds", "dent", &json!({ "amount": 100 }))["token"].take();
     go_back(&mut it, |it| {
         it.shop.command("key remove owner").unwrap();
         until_filed(it);
@@ -158,10 +159,77 @@ fn while_the_mint_is_down_a_removed_key_makes_no_code_on_an_image_and_reads_no_t
     it.shop.restart().unwrap();
     let api = &it.shop.api;
     thread::scope(|scope| {
-        let events = scope.spawn(|| api.get("/v1/events").unwrap().to_string());
+        let reads = ["events", "codes", "orders/A", "orders/A/qr.svg", "orders?status=pending"]
+            .map(|path| scope.spawn(move || api.get(&format!("/v1/{path}")).unwrap()));
         let made = api.post("/v1/codes", None, &json!({ "memo": "Mine" })).unwrap();
-        assert_eq!(made["error"]["code"], 757, "{made}");
-        let events = events.join().unwrap();
-        assert!(events.contains("refund.done") && !events.contains(token.as_str().unwrap()));
+        for answer in reads.map(|it| it.join().unwrap()).into_iter().chain([made]) {
+            assert_eq!(answer["error"]["code"], 757, "{answer}");
+        }
     });
+}
+
+/// Goes back to an image that the shop does not notice. Its upkeep may give the first ones away.
+fn go_back_unnoticed(
+    it: &mut Business,
+    before: impl Fn(&Business, &str),
+    later: impl Fn(&mut Business, &str),
+) -> String {
+    for id in (0..5).map(|round| format!("B{round}")) {
+        before(it, &id);
+        go_back(it, |it| later(it, &id));
+        it.shop.restart().unwrap();
+        if it.get("balance")["error"].is_null() {
+            return id;
+        }
+        it.shop.api.key = it.shop.command(&format!("key add after-{id}")).unwrap();
+    }
+    "none".into()
+}
+
+#[test]
+fn an_order_that_no_backup_has_stays_cancelled_on_an_image() {
+    let mut it = Business::open(0);
+    it.sell("A", 100);
+    let id = go_back_unnoticed(
+        &mut it,
+        |it, id| _ = order(&it.shop.api, id, 100),
+        |it, id| _ = it.post(&format!("orders/{id}/cancel"), "any", &json!({})),
+    );
+    let status = it.get(&format!("orders/{id}"))["status"].take();
+    fails(1101, "open", || assert!(status != "open", "it is open"));
+}
+
+/// A shop that has had notes, and has paid them all out.
+fn emptied() -> Business {
+    let it = Business::open(0);
+    it.sell("A", 100);
+    it.assert_statement_adds_up();
+    assert_eq!(it.transfer("payouts", "all", 100), "done");
+    it
+}
+
+#[test]
+fn a_key_that_was_removed_after_a_whole_payout_stays_removed_on_an_image() {
+    let mut it = emptied();
+    let id = go_back_unnoticed(
+        &mut it,
+        |_, _| (),
+        |it, _| {
+            it.shop.kill();
+            it.shop.command("key remove owner").unwrap();
+        },
+    );
+    fails(1098, "works again", || assert!(id == "none", "the key works again"));
+}
+
+#[test]
+fn a_secret_that_was_replaced_after_a_whole_payout_stays_replaced_after_a_restore() {
+    let mut it = emptied();
+    it.back_up();
+    it.shop.kill();
+    let new = it.shop.command("webhook-secret --rotate").unwrap();
+    it.put_back(true);
+    it.get("balance");
+    let secret = it.shop.command("webhook-secret").unwrap();
+    fails(1100, "old secret", || assert!(secret == new, "an old secret is back"));
 }
