@@ -8,6 +8,7 @@ mod revocations;
 mod seeded_day;
 mod stall;
 mod sweeps;
+mod taken_back;
 mod webhooks;
 
 use std::{
