@@ -6,7 +6,7 @@
 
 **The cause.** At a stopped shop these commands hold the wallet, to file their mark.
 
-**The fix.** The command locks the shop's folder while it has the wallet, and a start takes that lock before it opens the wallet. Waiting for the wallet's own lock would also have kept a second shop on the same folder waiting, which should fail at once.
+**The fix.** The command locks the file of the books' watermark while it has the wallet, and a start takes that lock before it opens the wallet. Waiting for the wallet's own lock would also have kept a second shop on the same folder waiting, which should fail at once. A lock on the folder was tried, and hung every start, since each commit takes that one.
 
 **What it costs.** Such a start takes as long as the command.
 

@@ -3,6 +3,7 @@
 use std::{fs::File, io, path::Path, thread::sleep, time::Instant};
 
 use anyhow::{Result, bail, ensure};
+use harbormint_anchor::Watermark;
 use harbormint_transport::http::proxy::Proxy;
 use harbormint_wallet::{self as wallet, Kind, Network, Wallet};
 use tokio::runtime::Builder;
@@ -45,7 +46,8 @@ pub fn file_revocations(folder: &Path, gateways: &[String]) -> Result<()> {
 
 /// A command keeps its turn while it has the wallet, so a start waits for that, but not for another shop.
 pub fn wait_for_turn(folder: &Path) -> io::Result<File> {
-    let turn = File::open(folder)?;
+    // The folder's own lock is taken for each commit.
+    let turn = File::open(folder.join(Watermark::NAME))?;
     turn.lock().map(|()| turn)
 }
 
