@@ -399,7 +399,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [893](bug-893-unlisted-word-strikes-a-row.md): a payroll paid a row that an unlisted word struck out.
 - [899](bug-899-one-address-one-root.md): a payee that reuses an address recognizes a payer.
 - [900](bug-900-restored-reserve-exports-again.md): a restored reserve exported a payout again.
-- [905](bug-905-cashed-cheque-is-never-swept.md): a shop calls an order paid, and lacks its money.
+- [905](bug-905-cashed-cheque-is-never-swept.md): a shop calls an order paid, and lacks its money. **Partly mended.**
 - [901, 902](bug-901-restore-loses-later-entries.md): a restore lost all entries since the backup.
 - [906](bug-906-stall-after-repaired-logs.md): no block is ordered after a log was repaired.
 - [1000](bug-1000-no-restart-after-a-change-of-guardians.md): after a change of guardians, a sealed mint could never be restarted.
@@ -471,10 +471,10 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1095](bug-1095-statement-leaves-money-out.md): after a restore, the shop's statement does not add up.
 - [1096](bug-1096-shops-pages-count-cents.md): by its manual, a shop sells at a hundredth of its prices.
 - [1097](bug-1097-till-reads-older-sales.md): a till's key reads older sales.
-- [1098](bug-1098-shop-answers-from-an-old-image.md): a shop on an old disk image takes a removed key, and answers from its old state.
+- [1098](bug-1098-shop-answers-from-an-old-image.md): a shop on an old disk image takes a removed key, and answers from its old state. **Partly mended.**
 - [1099](bug-1099-payroll-misses-a-row-behind-a-gap.md): on a restored wallet, a payroll pays a row twice.
-- [1100](bug-1100-replaced-webhook-secret-comes-back.md): a restored shop signs its webhooks with a secret that was replaced.
-- [1101](bug-1101-cancelled-order-is-open-after-a-restore.md): after a restore, a cancelled order takes money, and a removed code sells.
+- [1100](bug-1100-replaced-webhook-secret-comes-back.md): a restored shop signs its webhooks with a secret that was replaced. **Partly mended.**
+- [1101](bug-1101-cancelled-order-is-open-after-a-restore.md): after a restore, a cancelled order takes money, and a removed code sells. **Partly mended.**
 - [1102](bug-1102-refund-that-was-taken-back-stays-done.md): a refund that the owner has taken back stays `done`. **Partly mended.**
 - [1103](bug-1103-slips-of-the-shops-queues.md): transfers wait for each other, pauses add up, and two shops share an event's id.
 - [1104](bug-1104-image-before-a-payout.md): an image is not noticed if only a payout of notes at hand came after it.
@@ -610,6 +610,8 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1601](bug-1601-cheats-stay-in-the-first-era.md): the lab's cheats could not attack the ordering of a later era.
 - [1602](bug-1602-damaged-era-file-stops-a-guardian.md): a guardian whose era file was damaged in both copies never started again.
 - [1620](bug-1620-lost-request-goes-round.md): after partitions, ordering can return and then stall for 15 s more. **Open.**
+- [1640](bug-1640-paid-order-is-open-after-a-restore.md): an order that was paid is open after a restore. **Partly mended.**
+- [1641](bug-1641-command-keeps-the-shop-from-starting.md): `key remove` at a stopped shop makes its start fail.
 - [1650](bug-1650-entering-an-era-drops-the-log.md): a backup that enters a later era drops blocks with no copy. **Open.**
 - [1651](bug-1651-true-folder-after-a-reversion.md): after a reversion, a guardian on its true folder ended at every start.
 - [1652](bug-1652-leaver-cannot-return.md): a leaver that a reversion seats again cannot start on its last folder. **Open.**
