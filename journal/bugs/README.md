@@ -502,7 +502,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1150](bug-1150-backup-replaces-a-later-one.md): a backup replaces a later one.
 - [1151](bug-1151-shop-backup-replaces-any-file.md): `shop backup` replaces any file.
 - [1152](bug-1152-backup-misses-a-links-target.md): a backup replaces a symbolic link, and misses its target.
-- [1153](bug-1153-damaged-table-pays-more.md): a damaged table is restored as whole, and refunds 70.00 for 30.00. **Open.**
+- [1153](bug-1153-damaged-table-pays-more.md): a damaged table is restored as whole, and refunds 70.00 for 30.00. **Partly mended.**
 - [1154](bug-1154-backup-with-a-damaged-key.md): a backup succeeds with a damaged key.
 - [1155](bug-1155-restore-into-the-own-folder.md): a restore into the reserve's own folder succeeds, and the reserve never starts.
 - [1156](bug-1156-spent-fees-are-paid-out.md): fees that have covered a loss are paid out.
