@@ -11,6 +11,12 @@
 | `wallet account` | It leaves out cash that waits at the counter. `cash-out --cash` shows that. |
 | `wallet history` | Rows that release 0.5 wrote for a restore [do not add up](bug-1127-history-does-not-add-up.md). |
 | the web wallet's **Taken** | It counts a token that a member has locked to her own address with no request. |
+| **Put it in reach of my words** | With a `--transfer-fee` it stays for ever if an account holds no more than the fee, and then fails. It says that the words will not find that money, although [they mostly do](bug-1203-earlier-payout-accounts.md). |
+| a payment's screen in the web wallet | It leaves out the fee for its change. A refused payment showed a fee of 0.03, and had cost 0.38. |
+| the till | At 375×660 its error banner covers half of **Cancel**. |
+| the till | It says that a removed code stops working for good, but the same memo and price make it again. |
+| `setup invite` | If the mint does not answer, it silently prints the founders' addresses. |
+| the shop's API | A path that is not UTF-8 gets plain text, and not error 750. An unknown order has an empty list of refunds, and not error 752. |
 
 **The tests.** These are expected to fail. The first five are in `lab/blackbox/test_open_commands.py`, and the last is in `web/test/own-locks.test.ts`.
 
@@ -21,4 +27,10 @@
 - `test_a_wallets_account_shows_the_cash_that_waits_at_the_counter`
 - `a token that a member locks to her own address is no sale`
 
-`wallet history` has none, since only the program of 0.5 writes such rows, and the fixtures' restores are unfinished.
+`wallet history` has none, since only the program of 0.5 writes such rows, and the fixtures' restores are unfinished. Nor have the rows after **Taken**.
+
+These are suspected from reading, and nobody has run them:
+
+- A teller cannot withdraw an entry that they confirmed during an outage. It is sent whenever the page next opens.
+- **Use other 12 words** may be offered between a bank payout's export and its return, when no account holds the money.
+- The till's **Takings** reads the whole day every 2 s, which may be slow with tens of thousands of sales. It was tried with 600.
