@@ -163,6 +163,7 @@ impl HttpReserve {
     }
 
     /// Calls that are under way keep theirs.
+    #[cfg(feature = "rows")]
     pub(crate) fn drop_connections(&self) {
         self.last.lock().unwrap_or_else(PoisonError::into_inner).take();
     }
