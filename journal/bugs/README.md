@@ -502,7 +502,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1150](bug-1150-backup-replaces-a-later-one.md): a backup replaces a later one.
 - [1151](bug-1151-shop-backup-replaces-any-file.md): `shop backup` replaces any file.
 - [1152](bug-1152-backup-misses-a-links-target.md): a backup replaces a symbolic link, and misses its target.
-- [1153](bug-1153-damaged-table-pays-more.md): a damaged table is restored as whole, and refunds 70.00 for 30.00. **Open.**
+- [1153](bug-1153-damaged-table-pays-more.md): a damaged table is restored as whole, and refunds 70.00 for 30.00. **Partly mended.**
 - [1154](bug-1154-backup-with-a-damaged-key.md): a backup succeeds with a damaged key.
 - [1155](bug-1155-restore-into-the-own-folder.md): a restore into the reserve's own folder succeeds, and the reserve never starts.
 - [1156](bug-1156-spent-fees-are-paid-out.md): fees that have covered a loss are paid out.
@@ -602,7 +602,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1497](bug-1497-seated-newcomer-does-not-serve.md): `setup join` took its seat and then ended.
 - [1500](bug-1500-deleted-mirror-counts-as-stored.md): a guardian whose mirror was deleted went on saying that it had stored it.
 - [1501](bug-1501-backup-of-a-forked-image.md): the backup of an outdated image did not restore from a pruned mirror.
-- [1502](bug-1502-confirm-erases-entries-made-alone.md): `reserve confirm` gave up entries made alone, and did not say so. **Partly mended.**
+- [1502](bug-1502-confirm-erases-entries-made-alone.md): `reserve confirm` gave up entries made alone, and did not say so.
 - [1560](bug-1560-operators-ignore-a-failure.md): the benchmark's operators ignored a command that failed.
 - [1561](bug-1561-simulated-operators-wait-for-a-cheat.md): simulated operators waited for ever for a cheat's pledge.
 - [1562](bug-1562-young-mint-waits-for-an-old-row.md): a young mint stays closed, for a row "from before the upgrade". **Open.**

@@ -10,6 +10,6 @@
 
 **What it costs.** One option, with the name that `restore` has for the same thing. The audit still says only that the reserve runs from a copy.
 
-**What is left.** The operators' adoption of a journal stands for `confirm`, and still gives such entries up without naming them. This was found by reading, and has no test.
+**An adoption did the same.** The operators' adoption of a journal stands for `confirm`, and their audit sees only what a pin covers. This was found by reading. The reserve now takes no approval of an adoption while its folder is known to lack such entries, and `recover adopt` shows why. The keeper restores again, or gives them up with `confirm --accept-loss`. That costs one error code, 635. The operators get no option of their own, since only the keeper has the records of those entries.
 
-**The test.** `test_an_image_does_not_export_again_what_was_exported_alone` in `lab/blackbox/test_alone.py` first has the plain command refused.
+**The tests.** `test_an_image_does_not_export_again_what_was_exported_alone` in `lab/blackbox/test_alone.py` first has the plain command refused. `test_an_adoption_does_not_give_up_a_credit_that_was_made_alone` is beside it.

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from known_bug import fails
 from test_town import InTown
-from upgrade.mint import GUARDIANS, RESERVE, until
+from upgrade.mint import GUARDIANS, RESERVE, together, until
 from upgrade.town import IBAN, IBANS
 from upgrade.wallets import Wallet
 
@@ -109,6 +109,35 @@ class Alone(InTown):
             self.town.keeper("go-alone")
         self.restore("late")
         self.assertEqual(self.town.ada("account")["amount"], 6000)
+
+    def test_an_adoption_does_not_give_up_a_credit_that_was_made_alone(self) -> None:
+        self.take_image()
+        # A folder without its anchor is a copy, and an adoption confirms a copy.
+        subprocess.run(["rm", "-r", self.folder / "image/anchor"], check=True)
+        self.town.keeper("credit", self.town.ada("account")["address"], "1.00", "--reference=lost")
+        self.close_the_mint()
+        self.credit_alone("--single-copy")
+        self.go_back_after_it_is_mirrored()
+        log = self.folder / "logs/reserve.log"
+        until("it knows", lambda: "lacks entries that no pin covers" in log.read_text())
+        self.assertIn("confirm --accept-loss", self.adopt(0))
+        self.confirm()
+        for said in together(partial(self.adopt, it) for it in range(5)):
+            self.assertIn("Signed", said)
+        until("the credits are given up", lambda: self.town.ada("account")["amount"] == 1000)
+
+    def adopt(self, operator: int) -> str:
+        """Returns what is said once the operator's audit has found a journal to approve."""
+
+        def attempt() -> str:
+            files = [f"--federation={self.mint.federation}", f"--keys=keys/guardian-{operator}"]
+            try:
+                return self.mint.run("recover", "adopt", *files)
+            except AssertionError as refusal:
+                return str(refusal)
+
+        said = until("it has a journal", lambda: re.search("(?s)You approve.*", attempt()))
+        return said[0] if said else ""
 
     def test_a_guardian_that_waits_for_the_mint_stores_what_is_entered_alone(self) -> None:
         self.until_mirrored()

@@ -88,6 +88,10 @@ pub enum Rejection {
     Unasked,
     #[error("the reserve cannot write a spare log beside its last backup")]
     NoSpareLog,
+    #[error(
+        "a guardian or the spare log has entries that the reserve's folder lacks, such as those made alone. Its keeper restores it again, or gives them up for good with `harbormint reserve confirm --accept-loss`"
+    )]
+    MissesEntries,
 }
 
 impl Error {

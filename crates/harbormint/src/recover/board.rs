@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use harbormint_protocol::{Approval, Eras, Federation, GuardianId, GuardianKeys, Motion};
-use harbormint_reserve::{Board, HttpReserve, Minutes};
+use harbormint_reserve::{Board, Error, HttpReserve, Minutes, Rejection};
 
 use tokio::time::sleep;
 
@@ -20,6 +20,8 @@ pub struct Signatory {
 }
 
 const POLL_GAP: Duration = Duration::from_millis(500);
+
+const MISSES_ENTRIES: Error = Error::Rejected(Rejection::MissesEntries);
 
 pub const NO_RESERVE: &str = "nothing can be recovered without the reserve. If its key is lost for good, see `harbormint recover replace-reserve --help`";
 
@@ -64,7 +66,10 @@ impl Signatory {
         self.guardian()?;
         let approval = minutes.next_approval(&self.federation, &self.keys, motion);
         let approval = approval.expect("the keys are a guardian's");
-        self.reserve.approve(approval.clone()).await.context(NO_RESERVE)?;
+        match self.reserve.approve(approval.clone()).await {
+            Err(error) if error == MISSES_ENTRIES => return Err(error.into()),
+            answer => answer.context(NO_RESERVE)?,
+        }
         let roster = self.federation.roster_number();
         let minutes = self.minutes().await?;
         // The reserve drops approvals whose numbers the new roster gives to others.
@@ -108,7 +113,12 @@ impl Signatory {
             }
             if minutes.run != signed.run && self.motion_in(&minutes).is_none() {
                 say("The reserve has started again, and has dropped all approvals.")?;
-                signed = self.approve(Some(motion.clone())).await.unwrap_or(signed);
+                signed = match self.approve(Some(motion.clone())).await {
+                    Err(error) if error.downcast_ref() == Some(&MISSES_ENTRIES) => {
+                        return Err(error);
+                    }
+                    minutes => minutes.unwrap_or(signed),
+                };
             } else {
                 let is_ours = self.motion_in(&minutes) == Some(Some(&motion));
                 ensure!(is_ours, "another command with your key has replaced this approval");

@@ -55,6 +55,10 @@ impl Book {
         if self.signer_of(mint, |it| approval.verify(it)).is_none() {
             return Ok(Err(Rejection::BadSignature));
         }
+        // No pin shows those entries to the operators, so only the keeper can give them up.
+        if matches!(approval.motion, Some(Motion::Adopt(_))) && self.misses_entries()? {
+            return Ok(Err(Rejection::MissesEntries));
+        }
         let board = self.approvals.entry(mint).or_insert_with(|| Approvals::new(self.run));
         match board.post(approval.guardian.index(), approval.number, approval) {
             Ok(true) => self.resolve(mint).map(Ok),
