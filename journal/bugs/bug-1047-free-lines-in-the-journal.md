@@ -8,7 +8,7 @@ Each new payee got a mark, up to 20,000 between two backups. One address added t
 
 **What it costs.** Members with no ration who come through one address, such as a proxy that is not trusted, share its 308. Beyond those their payees are [not mirrored](bug-1329-what-the-mirror-can-miss.md) until money comes.
 
-**What is left.** A stranger with some 400 addresses, who enrols one payee at a time, still adds 20,000 lines between two backups. Nothing tells those from new members. This has no test that is expected to fail.
+**What is left.** A stranger with some 400 addresses, who enrols one payee at a time, still adds 20,000 lines between two backups. Nothing tells those from new members. `a_stranger_with_many_addresses_adds_few_lines_between_two_backups` in reserve-server is expected to fail, with a room of 300.
 
 **The tests.** `test_one_address_takes_only_its_share_of_the_journal_and_the_mirror` in `lab/blackbox/test_reserve.py`, and reserve-server: `strangers_fill_only_so_much_of_the_mirror_and_the_journal_between_two_backups`.
 The first replaces an expected failure which asked that five payees in turn take fewer than five lines. Each is answered only once it is pinned, so each needs its line.

@@ -24,4 +24,4 @@ Damage that a running reserve read from its disk was noticed only at its next st
 
 **Tests.** `test_a_running_reserve_does_not_answer_from_a_damaged_row` in `lab/blackbox/test_reserve.py`, and reserve-server: `a_rotten_row_of_a_table_of_any_size_is_neither_changed_nor_replaced_nor_deleted`.
 
-**Still open:** a row of a larger table that is only read, and damage to an index, are noticed at the next start or backup. So `unmatched` can list a wrong amount, and an import can decide by a damaged earlier entry. To check such a table at each call would hold up the guardians' rows. This has no test of its own.
+**Still open:** a row of a larger table that is only read, and damage to an index, are noticed at the next start or backup. So `unmatched` can list a wrong amount, and an import can decide by a damaged earlier entry. To check such a table at each call would hold up the guardians' rows. `test_a_running_reserve_does_not_list_a_damaged_row_of_a_large_table` in `lab/blackbox/test_open_reserve.py` is expected to fail.

@@ -35,7 +35,7 @@ Release 0.5 left none, and neither does a device whose one call fails. So whenev
 
 ## What is left
 
-**Open:** there is no hint if the device was lost before it could leave one, and no other has since had the words while the mint ran. The account's key then follows from a digest that only the ledger has, so no wallet can tell it from a stranger's. Only the third option above would reach it. Those accounts come back into reach if the guardians are started again. No test shows this.
+**Open:** there is no hint if the device was lost before it could leave one, and no other has since had the words while the mint ran. The account's key then follows from a digest that only the ledger has, so no wallet can tell it from a stranger's. Only the third option above would reach it. Those accounts come back into reach if the guardians are started again. `test_the_words_find_what_a_lost_device_of_release_0_5_had_redeemed` in `lab/blackbox/test_hints.py` is expected to fail.
 
 ## The test
 

@@ -15,4 +15,4 @@
 
 With `MemoryStore`, which copies the whole purse at each write, the larger restore was stopped after 29 minutes.
 
-**No test** shows it, and no workload has a browser.
+**The test.** wallet: `a_restore_does_not_take_a_call_for_each_unclaimed_lock` counts the calls, and is expected to fail. No test or workload shows a browser's time.

@@ -1,13 +1,14 @@
-"""Open bugs of the reserve's mirror. Each test says what should hold, and is expected to fail."""
+"""Open bugs of the reserve. Each test says what should hold, and is expected to fail."""
 
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 
 from known_bug import fails
 from reserve_town import MIRRORED_ENROLMENTS, AtTheReserve
 from upgrade.mint import until
+from upgrade.town import entry, statement
 from upgrade.wallets import Wallet
 
 LOG = "mirror", "record"
@@ -35,6 +36,21 @@ class OpenBugs(AtTheReserve):
             growth.append(size_of(database, *LOG) - logged)
         with fails(1328, "not less than", self.id()):
             self.assertLess(growth[-1], 2 * growth[0])
+
+    def test_a_running_reserve_does_not_list_a_damaged_row_of_a_large_table(self) -> None:
+        credits = [entry(6, f"IN-{number}", 1, "cy", f"Gift {number}") for number in range(300)]
+        (self.folder / "gifts.xml").write_text(statement(6, 175, 475, *credits))
+        self.town.keeper("import", "gifts.xml")
+        damage = """UPDATE bank_unmatched SET item = json_set(item, '$.transfer.amount', 4196)
+                    WHERE item ->> '$.transfer.amount' = 500"""
+        with closing(sqlite3.connect(self.folder / "data/reserve/reserve.sqlite")) as own, own:
+            self.assertEqual(own.execute(damage).rowcount, 1)
+        listed = ""
+        # It may stop.
+        with suppress(AssertionError):
+            listed = self.town.keeper("unmatched")
+        with fails(1153, "it lists 41.96 for 5.00", self.id()):
+            self.assertFalse("41.96" in listed, "it lists 41.96 for 5.00")
 
 
 def size_of(database: Path, table: str, column: str) -> int:

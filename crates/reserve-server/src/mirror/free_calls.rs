@@ -93,6 +93,25 @@ mod tests {
     const MEMBER: Account = Account([1; 32]);
 
     #[test]
+    fn a_stranger_with_many_addresses_adds_few_lines_between_two_backups() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("reserve");
+        let key = folder::identity(&path).unwrap();
+        let (mut book, anchorage, ..) = folder::open(&path, key, Terms::PLAY).unwrap();
+        let before = book.tables.length();
+        for number in 0..CALLS_MAX {
+            let source = IpAddr::from(number.to_be_bytes()).into();
+            let free = FreeCall { source, member: Account([2; 32]), needs_mark: true };
+            let write = |it: &mut Book| it.tables.write("REPLACE INTO opened VALUES (x'')", ());
+            anchorage.transact(&mut book, |book| book.for_free(free, write)).unwrap();
+        }
+        let lines = book.tables.length() - before;
+        harbormint_known_bug::fails(1047, "has added 300 lines", || {
+            assert!(lines < u64::from(CALLS_MAX / 10), "the stranger has added {lines} lines");
+        });
+    }
+
+    #[test]
     fn strangers_fill_only_so_much_of_the_mirror_and_the_journal_between_two_backups() {
         let root = tempfile::tempdir().unwrap();
         let (path, file) = (root.path().join("reserve"), root.path().join("backup"));

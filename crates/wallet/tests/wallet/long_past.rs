@@ -29,6 +29,21 @@ async fn a_restore_waits_out_a_rate_limit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restore_does_not_take_a_call_for_each_unclaimed_lock() {
+    let mut reads = Vec::new();
+    for wages in [50, 150] {
+        let world = World::new(1);
+        let (payer, _) = employer(&world, &Member::new(&world), wages).await;
+        world.state().reads_left = Some(usize::MAX);
+        assert_eq!(restored(&world, payer.seed(), None).await.holds(), with_unclaimed(wages));
+        reads.push(usize::MAX - world.state().reads_left.unwrap());
+    }
+    harbormint_known_bug::fails(1320, "100 more locks take", || {
+        assert!(reads[1] < reads[0] + 50, "100 more locks take {} more reads", reads[1] - reads[0]);
+    });
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restore_that_is_cut_short_again_and_again_goes_on_where_it_was() {
     let world = World::new(1);
     let (payer, _) = employer(&world, &Member::new(&world), 150).await;
