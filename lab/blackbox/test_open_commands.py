@@ -1,4 +1,4 @@
-"""Commands that leave something out. Each test says what should hold, and is expected to fail."""
+"""What commands must not leave out. The tests of open bugs are expected to fail."""
 
 import json
 import subprocess
@@ -44,24 +44,34 @@ class WithOperators(InTown):
 
         return until(f"{words[0]} {words[1]} has worked", attempt)[0]
 
+    def hear(self, *words: str) -> str:
+        """What a command says beside its result."""
+        command = [str(self.mint.program), *words]
+        return subprocess.run(
+            command, cwd=self.folder, capture_output=True, text=True, timeout=PATIENCE_S, check=True
+        ).stderr
+
     def operator(self, number: int = 0) -> list[str]:
         return [f"--federation={self.mint.federation}", f"--keys=keys/guardian-{number}"]
 
 
-class OpenBugs(WithOperators):
+class Commands(WithOperators):
     def test_a_wallets_account_shows_the_cash_that_waits_at_the_counter(self) -> None:
         self.town.ada("cash-out", "4.37", "--cash")
         until("it waits", lambda: self.town.ada("cash-out", "--cash")["amount"] == 437)
-        said = self.mint.run("wallet", "--folder=wallets/ada", "account")
-        with fails(1327, "'4.37' not found", self.id()):
-            self.assertIn("4.37", said)
+        self.assertIn("4.37", self.hear("wallet", "--folder=wallets/ada", "account"))
+        self.assertEqual(self.town.ada("account")["at_the_counter"], 437)
+
+    def test_an_invite_says_if_the_mint_has_not_answered(self) -> None:
+        command = "setup", "invite", f"--federation={self.mint.federation}"
+        self.assertNotIn("does not answer", self.hear(*command))
+        self.mint.kill(*self.mint.processes)
+        self.assertIn("does not answer", self.hear(*command))
 
     def test_the_balances_name_a_mints_account_at_a_reserve_that_has_taken_over(self) -> None:
         account = self.balance_with(",mint,")[0]
         self.take_over(account, "180.00")
-        kind = self.balance_with(account)[1]
-        with fails(1327, "'member' != 'mint'", self.id()):
-            self.assertEqual(kind, "mint")
+        self.assertEqual(self.balance_with(account)[1], "mint")
 
     def test_the_list_of_amendments_has_the_day_of_the_next_fee(self) -> None:
         self.mint.amend(range(5), "--note-fee=0.01", "--notice=14days")
@@ -80,12 +90,9 @@ class OpenBugs(WithOperators):
         other.start("gateway", "gateway", *options, "--threads=2")
         until("its gateway serves", lambda: other.get(GATEWAY, "/federation"))
         change = ["--wind-down=We close", f"--successor={other.invite(other.first_port + GATEWAY)}"]
-        command = [str(self.mint.program), "amend", *self.operator(), "propose", *change]
-        done = subprocess.run(
-            command, cwd=self.folder, capture_output=True, text=True, timeout=PATIENCE_S
-        )
-        with fails(1327, "amend approve", self.id()):
-            self.assertRegex(done.stdout + done.stderr, "(other|different) reserve")
+        propose = partial(self.hear, "amend", *self.operator(), "propose")
+        self.assertIn("another reserve", propose(*change))
+        self.assertNotIn("successor", propose(change[0], f"--successor={self.town.invite}"))
 
 
 class WithFees(WithOperators):

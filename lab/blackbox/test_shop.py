@@ -49,6 +49,14 @@ class Shop(InTown):
         until("the order is paid", is_paid)
         self.assertNotIn("a refund or payout is waiting", log.read_text())
 
+    def test_a_path_that_names_no_order_gets_the_shops_error(self) -> None:
+        self.town.open_shop()
+        for path, code in ("%ff", 750), ("%ff/refunds", 750), ("unknown/refunds", 752):
+            with self.assertRaises(HTTPError) as refusal:
+                self.town.shop(f"orders/{path}")
+            self.assertEqual(json.load(refusal.exception)["error"]["code"], code)
+        self.assertEqual(self.town.shop("orders/late/refunds")["data"], [])
+
     def test_the_shop_keeps_out_of_the_folders_of_the_mints_servers(self) -> None:
         for data in "data/reserve", "data/guardian-0":
             variable = {"HARBORMINT_DATA": data, "HOME": str(self.folder)}

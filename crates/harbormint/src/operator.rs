@@ -87,10 +87,9 @@ pub fn seat(federation: &Federation, keys: &GuardianKeys) -> Result<GuardianId> 
 }
 
 /// [`follow_mint`], for a command that has no runtime.
-pub fn follow_amendments(federation: &Federation, reserve_url: Option<&str>) -> Result<()> {
+pub fn follow_amendments(federation: &Federation, reserve_url: Option<&str>) -> Result<bool> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(follow_mint(federation, reserve_url, PATIENCE));
-    Ok(())
+    Ok(runtime.block_on(follow_mint(federation, reserve_url, PATIENCE)))
 }
 
 pub fn say(line: &str) -> Result<()> {

@@ -37,6 +37,7 @@ mod metrics;
 mod orders;
 mod owner;
 mod page;
+mod path;
 mod recall;
 mod refunds;
 mod revocable;

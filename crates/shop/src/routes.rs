@@ -5,7 +5,7 @@ use std::{fmt::Display, sync::Arc, time::Duration};
 use axum::{
     Extension, Json, Router,
     body::{Body, Bytes, to_bytes},
-    extract::{Path, Query, Request, State},
+    extract::{Query, Request, State},
     http::{
         HeaderMap, HeaderValue, Method, Uri,
         header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE},
@@ -35,6 +35,7 @@ use crate::{
     limits::{BODY_BYTES_MAX, PATIENCE, TILL_MEMORY_S, WAIT_S_MAX},
     orders::{self, NewOrder, Order, Status},
     page::Page,
+    path::Path,
     recall, revocations,
     sales::{self, Days, Sale},
     shop::{Asked, Shop, Stage},
@@ -391,6 +392,9 @@ async fn wait_for_transfer(
 
 async fn list_transfers(State(shop): Shared, Path(path): Path<TransferPath>, uri: Uri) -> Answer {
     let page: Page = read_query(&uri)?;
+    if let Some(order) = &path.order {
+        recall::order(&shop, order).await?;
+    }
     let listed = shop.with_books(move |shop, books| {
         page.fill(|after, limit| {
             transfers::list(shop, books, path.order.as_deref(), (after, limit))

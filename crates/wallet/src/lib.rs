@@ -47,6 +47,7 @@ pub use operations::pay_many::Quote;
 pub use operations::receive_many::{Offer, Takings};
 pub use operations::requests::{Order, Waiting};
 pub use operations::sales::Sale;
+pub use operations::successor::shares_reserve;
 pub use pasted::{AnyToken, Backup, WordsError};
 pub use progress::{Doubt, Failure, Progress, Written};
 pub use seed::{Keys, Pointer, Seed};

@@ -7,11 +7,13 @@ mod wording;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use harbormint_protocol::{Amendment, Chain, Digest, Federation};
+use harbormint_protocol::{Amendment, Chain, Change, Digest, Federation};
 use harbormint_reserve::{Board, HttpReserve, limits::DEPOSIT_LEASE};
+use harbormint_transport::http::proxy::Proxy;
+use harbormint_wallet::shares_reserve;
 use tokio::time::{sleep, timeout};
 
-use crate::operator::{Files, Operator, say};
+use crate::operator::{Files, Operator, PATIENCE, say};
 use ballots::{Guardians, Seen};
 use proposal::Proposal;
 
@@ -86,6 +88,7 @@ impl Command {
             };
             if let Some(amendment) = &choice {
                 fees::check_approval(federation, amendment).await?;
+                warn_of_successor(federation, amendment).await;
             }
             let earlier = ballots::approved_by(operator.guardian, federation, &seen).cloned();
             let seen = guardians.cast(&operator, choice.clone()).await?.ledger;
@@ -93,6 +96,24 @@ impl Command {
             end_deposits(federation, &seen.chain).await?;
             lines.iter().try_for_each(|it| say(it))
         })
+    }
+}
+
+/// Wallets [redeem to a successor](harbormint_wallet::Wallet::refuse_stranding) only if it has this mint's reserve.
+async fn warn_of_successor(federation: &Federation, amendment: &Amendment) {
+    for change in &amendment.changes {
+        let Change::WindDown(wind_down) = change else { continue };
+        let Some(successor) = &wind_down.successor else { continue };
+        match shares_reserve(federation, successor, &Proxy::default(), PATIENCE).await {
+            Some(true) => {}
+            Some(false) => eprintln!(
+                "The successor has another reserve, so members cannot redeem to it. They must \
+                 cash out here, and pay in there."
+            ),
+            None => eprintln!(
+                "The successor does not answer. While it does not, members cannot redeem to it."
+            ),
+        }
     }
 }
 

@@ -18,7 +18,7 @@ use crate::operator::say;
 /// How the keeper reaches the running reserve.
 #[derive(Args)]
 pub struct Access {
-    /// The reserve's folder. Only its key is read.
+    /// The reserve's folder. Only its key is needed.
     #[arg(long, env = "HARBORMINT_DATA")]
     data: PathBuf,
 
@@ -148,6 +148,11 @@ impl Access {
     pub fn key(&self) -> Result<SigningKey> {
         read_key(&self.data)
             .with_context(|| format!("{} has no reserve's key", self.data.display()))
+    }
+
+    /// The mints that the folder names. It may have only the key.
+    pub fn mints(&self) -> Vec<Federation> {
+        registered_mints(&self.data).unwrap_or_default()
     }
 
     pub fn other_key(&self) -> String {

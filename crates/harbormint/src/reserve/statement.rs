@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use harbormint_bank::orders::{Line, Order, Outcome};
-use harbormint_protocol::{Account, Address, Amount};
+use harbormint_protocol::{Account, Address, Amount, Federation};
 use harbormint_reserve::{Holding, Keeper, Status};
 use harbormint_sheet::{self as sheet, amount_cell, date, text_cell, time_cell};
 use jiff::{civil::Date, tz::TimeZone};
@@ -50,7 +50,7 @@ impl Command {
         let (end, closing) = journal.standing_before(period.end).await?;
         let output = BufWriter::new(io::stdout().lock());
         if self.balances {
-            return journal.print_balances(end, output).await;
+            return journal.print_balances(end, &self.access.mints(), output).await;
         }
         let (start, mut balance) = match self.from {
             Some(_) => journal.standing_before(period.start).await?,
@@ -139,8 +139,14 @@ impl Journal<'_> {
         Ok(())
     }
 
-    async fn print_balances(&self, end: u64, output: impl io::Write) -> Result<()> {
-        let (mut balances, mut kinds) = (BTreeMap::<Account, Amount>::new(), BTreeMap::new());
+    async fn print_balances(
+        &self,
+        end: u64,
+        mints: &[Federation],
+        output: impl io::Write,
+    ) -> Result<()> {
+        let mut balances = BTreeMap::<Account, Amount>::new();
+        let mut kinds = BTreeMap::from_iter(mints.iter().map(|it| (it.account(), "mint")));
         let count = |Line { from, to, amount, kind, .. }| {
             if let Some(balance) = to.map(|it| balances.entry(it).or_default()) {
                 *balance = balance.try_add(amount)?;

@@ -192,7 +192,12 @@ fn invite(
     gateways: Vec<String>,
     web_wallet: Option<String>,
 ) -> Result<String> {
-    follow_amendments(federation, reserve_url)?;
+    if !follow_amendments(federation, reserve_url)? {
+        eprintln!(
+            "The mint does not answer, so this invite may name guardians that have since moved or \
+             left. If the reserve has moved too, give its address as --reserve-url."
+        );
+    }
     if federation.amendments().gateways(&gateways).is_empty() && web_wallet.is_none() {
         eprintln!(
             "This invite names no gateway, so its wallets show their network addresses to all \

@@ -95,6 +95,20 @@ fn epc_code(to: &BankAccount, reference: &str, amount: Amount, unit: &Unit) -> O
 }
 
 impl Visit<'_> {
+    /// Adds what waits at the counter, if the reserve has told this wallet that address.
+    pub async fn with_waiting_cash(&self, mut report: Report) -> Result<Report, Error> {
+        let Some(Enrolled { counter, .. }) = self.wallet.enrolled(None)? else { return Ok(report) };
+        let line = match self.network.reserve_balances(&[Address(counter)]).await {
+            Ok(held) if held[0] == Amount::ZERO => return Ok(report),
+            Ok(held) => {
+                report.json["at_the_counter"] = json!(held[0]);
+                format!("Besides that, {} waits for you at the counter.", held[0])
+            }
+            Err(error) => format!("What waits for you at the counter is not known: {error}."),
+        };
+        Ok(report.adding(&line))
+    }
+
     /// Learns the address that pays out, and pays it as `redeem` or `transfer` would.
     pub async fn cash_out(&mut self, order: &CashOut) -> Result<Report, Error> {
         let typed = order.to.clone().zip(order.name.clone());

@@ -442,7 +442,9 @@ impl Visit<'_> {
         if let (Ok(held), false) = (&held, self.is_mint_silent) {
             self.wallet.renew_hints(&self.network, held).await?;
         }
-        report::account(&self.wallet, &accounts, held, all)
+        let is_answered = held.is_ok();
+        let report = report::account(&self.wallet, &accounts, held, all)?;
+        if is_answered { self.with_waiting_cash(report).await } else { Ok(report) }
     }
 
     async fn check_payment(&mut self, payment: &str) -> Result<Report, Error> {

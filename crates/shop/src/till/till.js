@@ -313,7 +313,7 @@ on("new-code", "submit", async () => {
 });
 on("print", "click", () => print());
 on("remove", "click", async () => {
-  if (!confirm("Take no more payments by this code? Its printed copies stop working for good."))
+  if (!confirm("Take no more payments by this code? Its copies work only if you make it again."))
     return;
   await call(`v1/codes/${element("poster").dataset["code"]}/remove`, {});
   await showCodes();

@@ -1,13 +1,27 @@
 //! The mint that a closing one names. An account is only a key, so it does not tell which reserve its owner uses.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Address, Amount, Invite};
+use harbormint_protocol::{Address, Amount, Federation, Invite};
 use harbormint_reserve::{Accounts, Holding, Reserve};
 use harbormint_transport::http::proxy::Proxy;
 
 use crate::{Error, Network, Wallet, fetch_federation_via};
+
+/// Whether the mint with the invite code `successor` has the reserve of `federation`, if it can be reached.
+pub async fn shares_reserve(
+    federation: &Federation,
+    successor: &str,
+    proxy: &Proxy,
+    timeout: Duration,
+) -> Option<bool> {
+    let invite = successor.parse::<Invite>().ok()?;
+    let fetched = fetch_federation_via(&invite, &invite.gateways, proxy, timeout).await;
+    let other = Arc::new(fetched.ok()?);
+    Network::over(&other, &invite.gateways, proxy, timeout).follow_amendments(timeout).await;
+    Some(other.reserve_identity() == federation.reserve_identity())
+}
 
 impl Wallet {
     /// Fails if `to` may be an account that only a wallet at another reserve knows.
@@ -21,16 +35,7 @@ impl Wallet {
         if Holding::of(to.0).is_some() || self.accounts()?.contains(&to) {
             return Ok(());
         }
-        let shares_reserve = async {
-            let (invite, timeout) = (successor.parse::<Invite>().ok()?, network.timeout);
-            let fetched = fetch_federation_via(&invite, &invite.gateways, proxy, timeout).await;
-            let other = Arc::new(fetched.ok()?);
-            Network::over(&other, &invite.gateways, proxy, timeout)
-                .follow_amendments(timeout)
-                .await;
-            Some(other.reserve_identity() == self.federation.reserve_identity())
-        };
-        let why = match shares_reserve.await {
+        let why = match shares_reserve(&self.federation, &successor, proxy, network.timeout).await {
             Some(true) => return Ok(()),
             Some(false) => {
                 "the other mint has another reserve, so its wallet could not use the money"
