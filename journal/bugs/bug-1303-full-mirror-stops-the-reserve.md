@@ -8,4 +8,4 @@
 
 **The way round.** Run `harbormint reserve backup`.
 
-**The tests.** It has none of its own that is expected to fail. `a_full_mirror_holds_transfers_until_a_backup_covers_its_oldest_records` passes, and shows the wait and its end.
+**The test.** `a_full_mirror_holds_transfers_until_a_backup_covers_its_oldest_records` shows the wait and its end. Its check that the transfer does not wait is expected to fail.

@@ -13,4 +13,4 @@ The store's repair could not do the job, since it needs a file's hash beforehand
 
 **What remains.** If most copies are wrong in the same byte, or are of different lengths, it takes one sound file from an operator. "Damaged files" in the operators' guide has the step.
 
-**The tests.** cheats: `checkpoints_with_worse_rot_at_every_guardian_are_combined` and `rot_that_all_checkpoints_share_takes_one_sound_file_from_an_operator`. guardian: `salvage::`.
+**The tests.** cheats: `checkpoints_with_worse_rot_at_every_guardian_are_combined` and `rot_that_all_checkpoints_share_takes_one_sound_file_from_an_operator`, whose check that the mint opens by itself is expected to fail. guardian: `salvage::`.

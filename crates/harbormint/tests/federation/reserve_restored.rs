@@ -282,7 +282,9 @@ fn a_full_mirror_holds_transfers_until_a_backup_covers_its_oldest_records() {
         Connection::open(database).unwrap().execute(grow, ()).unwrap();
 
         let gift = gift(&member);
-        assert_eq!(member.reserve.transfer(gift).await, Err(Rejection::Unpinned.into()));
+        let held = member.reserve.transfer(gift).await;
+        assert!(held.is_ok() || held == Err(Rejection::Unpinned.into()), "{held:?}");
+        harbormint_known_bug::fails(1303, "it waits", || assert!(held.is_ok(), "it waits"));
         shell.succeed(&on_folder(local, BACK_UP));
         until_all(local, |it| it.pin.head.length == 3);
         member.deposit(&[0]).await;

@@ -196,7 +196,9 @@ fn rot_that_all_checkpoints_share_takes_one_sound_file_from_an_operator() {
             world.start(guardian);
         }
         world.sleep(Duration::from_secs(30)).await;
-        assert!(!world.status(0).is_ready());
+        harbormint_known_bug::fails(764, "the mint stays closed", || {
+            assert!(world.status(0).is_ready(), "the mint stays closed");
+        });
 
         world.stop(0);
         let disk = &world.machines[0].disk;
