@@ -17,7 +17,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [13](bug-13-false-shortfall.md): a bad link raised `ReserveShort` on a sound mint.
 - [14](bug-14-chosen-key.md): three founders could choose the whole key.
 - [15](bug-15-three-vouchers.md): three vouchers could empty the reserve with one blank request.
-- [16](bug-16-rot-in-the-last-write.md): rot in the last write, or in the vote journal, passes unnoticed.
+- [16](bug-16-rot-in-the-last-write.md): rot in the last write, or in the vote journal, passes unnoticed. **Partly mended.**
 - [17](bug-17-surviving-bugs.md): four planted bugs passed every test.
 - [18](bug-18-walked-away.md): A payment that the member walked away from is made later.
 - [19](bug-19-failed-but-paid.md): "Failed" is shown for a payout that was made.
@@ -625,3 +625,5 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1661](bug-1661-slips-of-the-rations.md): two slips of the reserve's rations. **Open.**
 - [1662](bug-1662-refunds-number-after-a-restore.md): after a restore, a refund's `operation` named another customer's refund.
 - [1663](bug-1663-a-test-of-a-race-may-not-race.md): a test of two devices that race failed when they did not.
+- [1664](bug-1664-a-test-of-stand-ins-counts-too-late.md): a test of stand-ins counted after the authors had named others. **Partly mended.**
+- [1665](bug-1665-old-mint-has-no-whole-run.md): the probe has never passed a whole run on an old mint. **Open.**

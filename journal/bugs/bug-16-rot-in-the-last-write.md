@@ -1,6 +1,6 @@
 # Bug 16: rot in the last write, or in the vote journal, passes unnoticed
 
-**Mended.** What is left is a disk that goes back to what a power cut could have left, which no design can notice.
+**Partly mended.** What is left is a disk that goes back to what a power cut could have left, which no design can notice.
 
 ## How it showed
 
