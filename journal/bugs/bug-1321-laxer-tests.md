@@ -78,3 +78,5 @@ These are release builds, with the stricter workload and the earlier operators. 
 A fifth run had the first seed, the new operators and a debug build, at a load average of about 600. **It failed.** The campaign killed the reserve for the cut at second 178, and stopped before it had deleted the run files or started the reserve again.
 With no reserve, the replacement was not seated, 2,248 requests stayed unanswered, and the benchmark counted 10,051 wrong answers, most of them for want of the reserve's journal. No note was spent twice.
 We ended the outside checker after ten minutes, and so lost the campaign's error. The earlier cuts had ended up to 7 s late, so we suspect that the guardians were back before their disks. That is not shown.
+
+Eight more checks are weaker than they were. [A later review](../review-of-the-last-changed-tests.md) has each, and what would make it strict again.

@@ -168,6 +168,15 @@ fn while_the_mint_is_down_a_removed_key_makes_no_code_on_an_image_and_reads_noth
     });
 }
 
+#[test]
+fn events_hold_no_refunds_token() {
+    let it = Business::open(0);
+    it.sell("A", 2500);
+    let token = it.post("orders/A/refunds", "dent", &json!({ "amount": 100 }))["token"].take();
+    let events = it.get("events").to_string();
+    assert!(events.contains("refund.done") && !events.contains(token.as_str().unwrap()));
+}
+
 /// Goes back to an image that the shop does not notice. Its upkeep may give the first ones away.
 fn go_back_unnoticed(
     it: &mut Business,
