@@ -602,7 +602,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1497](bug-1497-seated-newcomer-does-not-serve.md): `setup join` took its seat and then ended.
 - [1500](bug-1500-deleted-mirror-counts-as-stored.md): a guardian whose mirror was deleted went on saying that it had stored it.
 - [1501](bug-1501-backup-of-a-forked-image.md): the backup of an outdated image did not restore from a pruned mirror.
-- [1502](bug-1502-confirm-erases-entries-made-alone.md): `reserve confirm` gave up entries made alone, and did not say so.
+- [1502](bug-1502-confirm-erases-entries-made-alone.md): `reserve confirm` gave up entries made alone, and did not say so. **Partly mended.**
 - [1560](bug-1560-operators-ignore-a-failure.md): the benchmark's operators ignored a command that failed.
 - [1561](bug-1561-simulated-operators-wait-for-a-cheat.md): simulated operators waited for ever for a cheat's pledge.
 - [1562](bug-1562-young-mint-waits-for-an-old-row.md): a young mint stays closed, for a row "from before the upgrade".

@@ -1,6 +1,6 @@
 # Bug 1502: `reserve confirm` gave up entries made alone, and did not say so
 
-**Mended.** Found by a separate test of the operators' tools.
+**Partly mended.** Found by a separate test of the operators' tools.
 
 **How it showed.** Only one guardian had a credit that was made alone, and it was off during a restore. Once it was back, the reserve logged that it lacked entries. The manual's next step is `confirm`, which gave them up, and the guardian's copy was then replaced.
 
@@ -13,3 +13,5 @@
 **An adoption did the same.** The operators' adoption of a journal stands for `confirm`, and their audit sees only what a pin covers. This was found by reading. The reserve now takes no approval of an adoption while its folder is known to lack such entries, and `recover adopt` shows why. The keeper restores again, or gives them up with `confirm --accept-loss`. That costs one error code, 635. The operators get no option of their own, since only the keeper has the records of those entries.
 
 **The tests.** `test_an_image_does_not_export_again_what_was_exported_alone` in `lab/blackbox/test_alone.py` first has the plain command refused. `test_an_adoption_does_not_give_up_a_credit_that_was_made_alone` is beside it.
+
+**What is open.** A separate test mounted the spare log's disk only after the reserve's start. `confirm` then refuses, but `recover adopt` passes, and a credit that was made alone is gone. The next start is `outdated`. `follow_backup` compares once for each start and backup, even if the file was absent, and an approval does not compare again. No test in the project shows it.

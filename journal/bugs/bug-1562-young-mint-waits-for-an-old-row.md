@@ -15,3 +15,5 @@ So the first rows of every new mint named a block without a key. Later rows usua
 **The cost.** The first start of a mint may take one more block. For that long the reserve has no row, and takes the mint for one that has never been open. Nobody has had an answer by then. No format or message changes. Rows that an earlier release has left at the reserve are judged as before.
 
 **The test.** cheats: `a_mint_opens_after_a_power_cut_though_the_reserve_has_only_its_very_first_rows`. The reserve stops storing rows after the first, members deposit, and all four lose power. No test shows the wait after a jump.
+
+**A separate test of the fix** rebooted 11 new mints in their first seconds, some beside guardians of 0.5, and all opened. Two reboots within 2 s of an upgrade from 0.4 left the mint waiting for its operators' word in 4 of 13 runs, as the manual describes. That was not compared with 0.5.

@@ -12,4 +12,6 @@
 
 **What is open.** If a payout has passed the queue all the same, and the books and the wallet are both lost before the next sale, those orders are open after the restore. No money is lost. Keeping a note back would cure this, as it would [bug 1098](bug-1098-shop-answers-from-an-old-image.md#what-is-open). No test shows it.
 
+A separate test found that the next sale does not always end this. If it is paid out at once, the marks stay due: 5 of 16 paid orders were open after a restore, in two runs with a slow gateway. With 6 s between sale and payout, none was. A new transfer waits only for the queue, and a sale does not wake the task that files due marks.
+
 **The test** is `orders_that_old_cheques_have_paid_stay_paid_after_a_whole_payout_and_a_restore`.

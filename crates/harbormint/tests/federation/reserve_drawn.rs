@@ -121,9 +121,19 @@ fn back_up(local: &Local, office: &Office, backups: &mut u32) {
     *backups += 1;
 }
 
-/// Each disaster meets the reserve with all guardians, alone with some, and alone with none.
+#[test]
+fn nothing_told_is_lost_or_paid_twice_if_a_backup_follows_each_restore() {
+    play(true);
+}
+
+/// The default seed draws an image of a restored folder that has gone alone with no backup since.
 #[test]
 fn nothing_told_is_lost_or_paid_twice_through_drawn_backups_images_lost_disks_and_spells() {
+    harbormint_known_bug::fails(1041, "the image passes", || play(false));
+}
+
+/// Each disaster meets the reserve with all guardians, alone with some, and alone with none.
+fn play(backs_up_after_restores: bool) {
     with_charter(4, euros, async |local, member| {
         let (office, mut rng, mut backups) = (Office::open(local), seeds::rng(), 0);
         office.keeper(&format!("credit {} 200.00", office.address));
@@ -151,7 +161,8 @@ fn nothing_told_is_lost_or_paid_twice_through_drawn_backups_images_lost_disks_an
             }
             let before = books(&office, &told);
             if is_image {
-                assert_eq!(start_image(local, &member).await, Standing::Outdated);
+                let standing = start_image(local, &member).await;
+                assert_eq!(standing, Standing::Outdated, "the image passes");
                 lose_the_disk(local);
             } else {
                 lose_the_disk(local);
@@ -168,6 +179,9 @@ fn nothing_told_is_lost_or_paid_twice_through_drawn_backups_images_lost_disks_an
             assert_eq!(books(&office, &told), before);
             told.check(&office);
             local.start_all().unwrap();
+            if backs_up_after_restores {
+                back_up(local, &office, &mut backups);
+            }
         }
         told.enter(&office, Entry::Export);
         assert!(office.refused("export last").contains("nothing waits"));
