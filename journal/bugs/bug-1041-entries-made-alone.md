@@ -46,7 +46,7 @@ A separate test of these changes found three faults.
 **What is left.**
 
 - A reserve that has never had a backup still goes alone with no spare log, and says so. Release 0.5 documents that use, and the loss of its disk is the loss of its key, which nobody can miss. But with no guardian up, an image erases its entries unnoticed. `test_an_image_of_a_reserve_that_had_never_had_a_backup_does_not_go_alone` is expected to fail. To refuse there too is one condition in `prepare_spare`.
-- So does a restored folder until its first backup, which is the price of keeping trial restores out of the spare log. `nothing_told_is_lost_or_paid_twice_through_drawn_backups_images_lost_disks_and_spells` passed before that change, and is now expected to fail, with the same draws. With other draws its statement differed after a restore, which we take for the same cause and did not trace. `nothing_told_is_lost_or_paid_twice_if_a_backup_follows_each_restore` passes. A restored folder should refuse to go alone without a backup.
+- So does a restored folder until its first backup, which is the price of keeping trial restores out of the spare log. `nothing_told_is_lost_or_paid_twice_through_drawn_backups_images_lost_disks_and_spells` passed before that change, and is now expected to fail, with the same draws. With other draws its statement differed after a restore, which we take for the same cause and did not trace. `nothing_told_is_lost_or_paid_twice_if_a_backup_follows_each_restore` passes, with other draws. A separate review found it less strict, and read that a lost disk loses such entries too, with no warning at the restore. A restored folder should refuse to go alone without a backup.
 - An image from before the first backup into the spare log's folder does not know where that is. If no guardian has stored the entries, guardians confirm it, and the loss is noticed only at its next backup there. Until then the image and the guardians hold the same bits as if the reserve had been off. The entries must be entered again.
 - The same holds, with nothing to notice it by, if no guardian has stored an entry and both disks are lost. The review let that stand as a limit. `test_a_restore_finds_the_spare_log_or_says_that_it_is_missing` asserts the default.
 - With a single copy, guardians of 0.5 show no record, and an image may have other entries confirmed before it hears of the lost ones.

@@ -80,3 +80,4 @@ With no reserve, the replacement was not seated, 2,248 requests stayed unanswere
 We ended the outside checker after ten minutes, and so lost the campaign's error. The earlier cuts had ended up to 7 s late, so we suspect that the guardians were back before their disks. That is not shown.
 
 Eight more checks are weaker than they were. [A later review](../review-of-the-last-changed-tests.md) has each, and what would make it strict again.
+So is the reserve's drawn test, under [bug 1041](bug-1041-entries-made-alone.md).
