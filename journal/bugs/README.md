@@ -627,3 +627,9 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1663](bug-1663-a-test-of-a-race-may-not-race.md): a test of two devices that race failed when they did not.
 - [1664](bug-1664-a-test-of-stand-ins-counts-too-late.md): a test of stand-ins counted after the authors had named others. **Partly mended.**
 - [1665](bug-1665-old-mint-has-no-whole-run.md): the probe has never passed a whole run on an old mint. **Open.**
+- [1666](bug-1666-reconcile-trusts-an-earlier-download.md): `reconcile` passed a short bank, by the balance of an earlier download.
+- [1667](bug-1667-joined-files-credit-twice.md): bank files that were joined into one credited a transfer twice.
+- [1668](bug-1668-payroll-strands-money.md): a payroll or a shop paid an account that only a successor's wallet has.
+- [1669](bug-1669-three-zeros-pay-a-thousandfold.md): with no decimals, one column of wages was read in two ways.
+- [1670](bug-1670-restore-leaves-the-words-to-the-shell.md): at a terminal, `restore` left the pasted words to the shell.
+- [1671](bug-1671-payroll-calls-paid-rows-unpaid.md): with the mint silent, a restored wallet called paid rows unpaid.

@@ -76,7 +76,9 @@ test("zeros beyond the decimals are dropped, unless they may be thousands", () =
   }
   assert.equal(parseAmount("1,000", undefined, "en"), 1000n);
   assert.equal(parseAmount("1.000", undefined, "de"), 1000n);
-  assert.throws(() => parseAmount("1.000", undefined, "en"), { code: 711 });
+  for (const typed of ["1.000", "1500,000", "1.500,000"])
+    assert.throws(() => parseAmount(typed, undefined, "en"), { code: 711 }, typed);
+  assert.throws(() => parseAmount("1500.000", undefined, "de"), { code: 711 });
 });
 
 test("a price is taken as it is written on a tag, but in no other currency", () => {

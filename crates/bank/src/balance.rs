@@ -23,15 +23,29 @@ pub struct Closing {
     pub amount: i64,
     opening: Option<i64>,
     sequence: Option<u64>,
+    /// The day of the last entry that it includes, or else of its opening balance.
+    #[serde(skip)]
+    #[borsh(skip)]
+    unchanged_since: Option<String>,
 }
 
 impl Closing {
+    /// A statement that is drawn before its period has ended may have the period's last day as its date.
+    /// Money can still move until then, so such a balance counts as of its last entry.
+    pub fn drawn_by(mut self, today: &str) -> Self {
+        if let Some(day) = self.unchanged_since.take_if(|_| *self.date > *today) {
+            self.date = day.min(self.date);
+        }
+        self
+    }
+
     /// The one that the bank has drawn last. Where nothing tells, it is the last of `all`.
     pub fn latest(mut all: Vec<Self>) -> Option<Self> {
         let day = all.iter().map(|it| it.date.clone()).max()?;
         all.retain(|it| it.date == day);
         all.drain(..all.len().saturating_sub(DAY_CLOSINGS_MAX));
-        let follows = |a: &Self, b: &Self| a.opening == Some(b.amount);
+        // Two that open alike may be one statement, downloaded twice in a day.
+        let follows = |a: &Self, b: &Self| a.opening == Some(b.amount) && a.opening != b.opening;
         let is_last = |it| !all.iter().any(|other| follows(other, it) && !follows(it, other));
         all.iter().max_by_key(|it| (is_last(it), it.sequence)).cloned()
     }
@@ -134,7 +148,10 @@ impl Balances {
                 entry.reversal = entry.reversal.and(Some(way));
             }
         }
-        let opening = self.opening.map(|(_, it)| scale.floor(it));
-        Ok(Some(Closing { date, amount: scale.floor(closing), opening, sequence: self.sequence }))
+        let (opened, opening) = self.opening.map(|(day, it)| (day, scale.floor(it))).unzip();
+        let last = entries.iter().filter(|(it, _)| it.is_in_balance).map(|(it, _)| &it.date).max();
+        let unchanged_since = last.cloned().or(opened).filter(|it| !it.is_empty());
+        let (amount, sequence) = (scale.floor(closing), self.sequence);
+        Ok(Some(Closing { date, amount, opening, sequence, unchanged_since }))
     }
 }

@@ -41,6 +41,7 @@ pub(crate) fn walk(
     reader.config_mut().expand_empty_elements = true;
     let (mut buffer, mut path) = (Vec::new(), String::new());
     let (mut text, mut currency) = (String::new(), String::new());
+    let mut has_ended = false;
     loop {
         buffer.clear();
         reader.get_mut().set_limit(TOKEN_BYTES_MAX);
@@ -52,6 +53,10 @@ pub(crate) fn walk(
             return Err("it has more than 1 GiB: ask the bank for a shorter period".into());
         }
         match event.map_err(malformed)? {
+            // Entries of one file are taken for different ones, while two files may show the same.
+            Event::Start(_) if has_ended => {
+                return Err("it is several files in one: import each by itself".into());
+            }
             Event::Start(tag) => {
                 path.extend(["/", tag.local_name().as_ref()]);
                 if path.len() > PATH_BYTES_MAX {
@@ -63,6 +68,7 @@ pub(crate) fn walk(
             Event::End(_) => {
                 visit(Element { path: &path, text: text.trim(), currency: &currency })?;
                 path.truncate(path.rfind('/').unwrap_or_default());
+                has_ended = path.is_empty();
                 text.clear();
             }
             Event::Text(part) => text.push_str(&part),

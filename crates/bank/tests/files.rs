@@ -90,6 +90,7 @@ fn a_bad_file_is_refused_with_its_cause() {
     let sound = statement(&entry("1", "A", ""));
     for (file, cause) in [
         (format!("<!DOCTYPE a [<!ENTITY a 'aaaa'><!ENTITY b '&a;&a;'>]>{sound}"), "DOCTYPE"),
+        (format!("{sound}\n<?xml version='1.0'?>\n{sound}"), "several files"),
         (statement(&entry("1", "&b;", "")), "well-formed"),
         (sound.replace("</Document>", ""), "ends too early"),
         (sound.replace("EUR", "CHF"), "CHF"),

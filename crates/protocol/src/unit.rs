@@ -52,8 +52,10 @@ pub fn parse_amount(text: &str, unit: Option<&Unit>) -> Result<Amount, BadAmount
         (english, other) => english.or(other),
     };
     let scale = |(whole, part): (String, &str)| {
-        // Databases export more decimals than a currency has. But `1 250,000` may be thousands.
-        let may_be_thousands = part.len() == 3 && text.contains([' ', '\'']);
+        // Databases export more decimals than a currency has. But `1 250,000` may be thousands,
+        // and so may `1250,000` where `250,000` is.
+        let may_be_thousands = part.len() == 3
+            && (text.contains([' ', '\'']) || decimals == 0 && text.ends_with(",000"));
         let part = if may_be_thousands { part } else { part.trim_end_matches('0') };
         (part.len() <= decimals).then(|| format!("0{whole}{part:0<decimals$}").parse().ok())?
     };
@@ -243,6 +245,8 @@ mod tests {
         }
         assert_eq!([read("1250.00", 0), read(".0", 0), read("7,0", 0)], [1250, 0, 7].map(Some));
         assert_eq!([read("1.000", 0), read("1.000", 2), read("1250.5001", 2)], [None; 3]);
+        assert_eq!([read("500,000", 0), read("1500.000", 0)], [500_000, 1500].map(Some));
+        assert_eq!([read("1500,000", 0), read("1.500,000", 0)], [None; 2]);
     }
 
     #[test]

@@ -76,7 +76,7 @@ type SharedNetwork = Arc<Network<Route, HttpReserve>>;
 pub struct Ways {
     /// Those of `--gateway`, which no amendment changes.
     named: Vec<String>,
-    proxy: Proxy,
+    pub proxy: Proxy,
     /// The gateways that are in use, and the network over them.
     present: watch::Sender<(Vec<String>, SharedNetwork)>,
 }

@@ -102,6 +102,9 @@ pub async fn create(
         }
         (None, ..) => return Err(Error::BadCall("a payout needs an `amount`".into())),
     }
+    if !is_repeat && let Some(to) = &asked.to {
+        refuse_stranding(shop, to.parse()?).await?;
+    }
     let past = if is_repeat { None } else { past_of(shop, &id, order.as_deref()).await? };
     let made = shop.with_books(move |shop, books| {
         key.once(books, &call, || {
@@ -109,6 +112,18 @@ pub async fn create(
         })
     });
     made.await
+}
+
+/// An account that a copy of the shop has paid has been used, and so is not refused.
+async fn refuse_stranding(shop: &Arc<Shop>, to: Recipient) -> Result<(), Error> {
+    let asker = shop.clone();
+    let asked = shop.cashier.threads.spawn(async move {
+        asker.wallet.refuse_stranding(&asker.network(), &asker.ways.proxy, [to]).await
+    });
+    asked.await.or(Err(Error::Stopping))?.map_err(|error| match error {
+        wallet::Error::CashOut(_) | wallet::Error::Storage(_) => error.into(),
+        _ => Error::NotYetKnown,
+    })
 }
 
 /// `None` means that the ledger has not been heard. The treasurer asks it again in any case.

@@ -67,8 +67,10 @@ function read(text: string, decimals: number, point: string, group: string): big
   const wholes = [other, " ", "'"].map((mark) => `[1-9]\\d{0,2}([${mark}]\\d{3})+`);
   const pattern = `^(?<whole>\\d*|${wholes.join("|")}${lakhs})([${point}]((?<part>\\d+)|${NO_DECIMALS}))?$`;
   const { whole = "", part = "" } = new RegExp(pattern).exec(text)?.groups ?? {};
-  // Databases export more decimals than a currency has. But `1 250,000` may be thousands.
-  const mayBeThousands = part.length === 3 && /[ ']/.test(whole);
+  // Databases export more decimals than a currency has. But `1 250,000` may be thousands,
+  // and so may `1250,000` where `250,000` is.
+  const mayBeThousands =
+    part.length === 3 && (/[ ']/.test(whole) || (!decimals && point === group));
   const kept = mayBeThousands ? part : part.replace(/(?<!0)0+$/, "");
   if (whole + part === "" || whole.includes(point) || kept.length > decimals) return undefined;
   return BigInt(whole.replace(/\D/g, "") + kept.padEnd(decimals, "0"));

@@ -268,7 +268,8 @@ impl Session<'_> {
             all.reversed += tally.reversed;
         }
         if let Some(closing) = history.closing.clone() {
-            self.send(Order::Close(closing)).await?;
+            let today = jiff::Zoned::now().date().to_string();
+            self.send(Order::Close(closing.drawn_by(&today))).await?;
         }
         let Tally { credited, paid, unmatched, known, reversed } = all;
         say(&format!(

@@ -298,6 +298,7 @@ impl Action {
     /// Whether it is one payment with a key, and so may be the repeat of one that is made.
     pub fn has_key(&self) -> bool {
         matches!(self, Self::CashOut(CashOut { key: Some(_), .. }))
+            || matches!(self, Self::PayMany(Payroll { dry_run: false, .. }))
             || !matches!(self.keyed(), Ok(None))
     }
 

@@ -6,7 +6,9 @@ use std::{
     path::Path,
 };
 
-use harbormint_protocol::{MintUpdate, PaymentRequest, TextError, limits::PASTED_BYTES_MAX};
+use harbormint_protocol::{
+    Invite, MintUpdate, PaymentRequest, TextError, limits::PASTED_BYTES_MAX,
+};
 use harbormint_wallet::{AnyToken, Backup, Error, WordsError};
 use nix::unistd::{getpgid, getpgrp, getpid, getppid, getsid, tcgetpgrp};
 use zeroize::Zeroizing;
@@ -42,9 +44,18 @@ pub fn read_file(path: &Path, bytes_max: u64) -> Result<Vec<u8>, Error> {
 
 /// The words, or a whole backup as `words` prints it.
 pub fn read_backup() -> Result<Zeroizing<String>, Error> {
-    read("Your 12 words: ", |text| {
-        !matches!(text.parse::<Backup>(), Err(Error::Words(WordsError::Count(..12))))
+    read("Your 12 words: ", has_words)
+}
+
+/// The same, with the invite code that a new machine needs.
+pub fn read_backup_and_invite() -> Result<Zeroizing<String>, Error> {
+    read("Your 12 words, and the invite code: ", |text| {
+        has_words(text) && text.parse::<Invite>().is_ok()
     })
+}
+
+fn has_words(text: &str) -> bool {
+    !matches!(text.parse::<Backup>(), Err(Error::Words(WordsError::Count(..12))))
 }
 
 /// Whether a person has typed this very command, and so can be asked.

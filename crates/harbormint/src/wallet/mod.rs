@@ -233,10 +233,8 @@ impl Command {
             Action::Restore { invite: Some(invite), .. } => {
                 (Some(invite.parse()?), Some(read_backup()?.parse()?))
             }
-            Action::Restore { invite: None, .. }
-                if !Wallet::exists(folder) && !stdin().is_terminal() =>
-            {
-                match read_backup()? {
+            Action::Restore { invite: None, .. } if !Wallet::exists(folder) => {
+                match input::read_backup_and_invite()? {
                     text if text.trim().is_empty() => (None, None),
                     text => (Some(text.parse()?), Some(text.parse()?)),
                 }

@@ -154,6 +154,7 @@ fn is_about_input(error: &Error) -> bool {
             | Error::BadAmount
             | Error::UnclearAmount(_)
             | Error::BadLabel
+            | Error::BadList(_)
             | Error::KeyReused(_)
             | Error::CashOut(_)
     )

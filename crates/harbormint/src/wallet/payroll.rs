@@ -119,12 +119,15 @@ impl Visit<'_> {
     pub async fn pay_many(&mut self, payroll: &Payroll) -> Result<Report, Error> {
         let (name, file) = (payroll.name()?, payroll.read(&self.wallet)?);
         let recalled = wages::keys::recall(&self.wallet, &self.network, name, &file).await;
+        self.news.is_key_in_doubt &= recalled.is_err();
         let file = payroll.with_keys(&self.wallet, file)?;
         if recalled.is_err() && !payroll.dry_run {
             return Ok(self.standing(&file, recalled));
         }
         recalled?;
         let payments: Vec<_> = file.payments().map(|(_, payment)| payment.clone()).collect();
+        let unpaid = payments.iter().filter(|it| matches!(self.wallet.paid_before(it), Ok(None)));
+        self.wallet.refuse_stranding(&self.network, &self.proxy, unpaid.map(|it| it.to)).await?;
         let Quote { count, total, fees } = self.wallet.quote_many(&payments)?;
         let left = self.wallet.balance()?.spendable.try_sub(total)?.try_sub(fees)?;
         let before = payments.len() - count;
@@ -160,10 +163,11 @@ impl Visit<'_> {
         Ok(self.standing(&file, Err(Error::Stopped)))
     }
 
-    /// Money may have moved, so this fails outright only if no row is paid or pending.
+    /// Money may have moved, so this fails outright only if it knows that no row is paid or pending.
     fn standing(&self, file: &WageFile, paid: Result<(), Error>) -> Report {
         let again = "Run the same command again: it pays only what is missing.";
-        let (report, has_begun) = match listing(&self.wallet, file) {
+        let is_in_doubt = self.news.is_key_in_doubt;
+        let (report, has_begun) = match listing(&self.wallet, file, is_in_doubt) {
             Ok(listed) => listed,
             Err(error) => {
                 return Report {
@@ -175,13 +179,15 @@ impl Visit<'_> {
         let Err(error) = paid else { return report };
         let (failure, mut report) = (report::refusal(&error), report);
         report.json["error"] = failure.json["error"].clone();
-        report.ending = if has_begun { Ending::Unfinished } else { Ending::Failure };
+        report.ending = if has_begun || is_in_doubt { Ending::Unfinished } else { Ending::Failure };
         report.adding(&failure.aside).adding(again)
     }
 }
 
 /// The file with each row's status and token, and whether any row has begun.
-fn listing(wallet: &Wallet, file: &WageFile) -> Result<(Report, bool), Error> {
+///
+/// While the wallet `is_in_doubt`, another device may have paid the rows of which it knows nothing.
+fn listing(wallet: &Wallet, file: &WageFile, is_in_doubt: bool) -> Result<(Report, bool), Error> {
     let added = ["status", "operation", "token"].map(String::from);
     let mut lines = vec![Vec::from_iter(file.header.iter().map(|it| text_cell(it)).chain(added))];
     let (mut rows, mut paid, mut sum, mut has_begun) =
@@ -189,7 +195,8 @@ fn listing(wallet: &Wallet, file: &WageFile) -> Result<(Report, bool), Error> {
     for (row, payment) in &file.rows {
         let operation = payment.as_ref().map_or(Ok(None), |it| wallet.paid_before(it))?;
         let token = operation.as_ref().map(|it| wallet.token_of(it)).transpose()?.flatten();
-        let status = if payment.is_some() { status(operation.as_ref()) } else { "skipped" };
+        let status =
+            if payment.is_some() { status(operation.as_ref(), is_in_doubt) } else { "skipped" };
         let (token, number) = (token.map(|it| it.to_string()), operation.map(|it| it.number));
         let (payee, amount, memo) = match payment {
             Some(Payment { to, amount, label }) => (to.address(), *amount, label.memo.as_str()),
@@ -222,8 +229,9 @@ fn listing(wallet: &Wallet, file: &WageFile) -> Result<(Report, bool), Error> {
     Ok((Report { text, aside, json, deed, ..Report::default() }, has_begun))
 }
 
-fn status(operation: Option<&Operation>) -> &'static str {
+fn status(operation: Option<&Operation>, is_in_doubt: bool) -> &'static str {
     match operation.map(|it| it.status) {
+        None if is_in_doubt => "unknown",
         None => "unpaid",
         Some(Status::Pending) => "pending",
         Some(

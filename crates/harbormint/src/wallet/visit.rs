@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use harbormint_protocol::{Amount, PaymentRequest};
+use harbormint_protocol::{Address, Amount, PaymentRequest};
 use harbormint_reserve::HttpReserve;
 use harbormint_transport::http::proxy::Proxy;
 use harbormint_wallet::{
-    AnyToken, Backup, Doubt, Error, Failure, Kind, Network, Operation, Progress, Route, Status,
-    Waiting, Wallet, limits::FIRST_QUESTIONS_TIMEOUT_MS,
+    AnyToken, Backup, Destination, Doubt, Error, Failure, Kind, Network, Operation, Progress,
+    Recipient, Route, Status, Waiting, Wallet, limits::FIRST_QUESTIONS_TIMEOUT_MS,
 };
 use tokio::signal::ctrl_c;
 
@@ -240,7 +240,8 @@ impl Visit<'_> {
         if let Action::Transfer { to, .. } | Action::Redeem { to: Some(to), .. } = action {
             let is_repeat = action.keyed()?.map(|(key, _)| self.wallet.may_have_paid(key.trim()));
             if is_repeat.transpose()? != Some(true) {
-                self.wallet.refuse_stranding(&self.network, &self.proxy, to.parse()?).await?;
+                let to = Recipient::Reserve(Destination::Account(to.parse::<Address>()?.0));
+                self.wallet.refuse_stranding(&self.network, &self.proxy, [to]).await?;
             }
         }
         let (amount, as_offline) = (self.amount, |amount| self.pays_as_offline(amount));

@@ -371,3 +371,21 @@ fn cents_hold_up_no_import_in_a_mint_of_whole_euros() {
         assert_eq!(office.balance(), 25);
     });
 }
+
+#[test]
+fn no_earlier_download_hides_that_the_bank_is_short() {
+    with_office(|office| {
+        let credit = |amount, name| entry(amount, name, &text(&office.reference));
+        let assert_short = |reports: &str| {
+            let said = office.refused(reconcile(office, reports));
+            assert!(said.contains("less than the reserve owes"), "{said}");
+        };
+        let period = report("12-31", ["0", "100"], &on("01-04", credit("100", "A")));
+        assert_even(office, &period.replace("2027-12-31", "9999-12-31"));
+
+        let noon = on("01-05", credit("60", "B"));
+        assert_even(office, &report("01-05", ["100", "160"], &noon));
+        let night = noon + &on("01-05", entry("-60", "C", &text("Card payment")));
+        assert_short(&report("01-05", ["100", "100"], &night));
+    });
+}

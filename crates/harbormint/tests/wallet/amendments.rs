@@ -180,3 +180,31 @@ fn a_first_gateway_hides_no_amendment_from_balance_or_check() {
         assert!(member.says("balance --offline").contains("Bye"));
     }
 }
+
+#[test]
+fn no_payroll_or_shop_pays_an_account_at_a_successors_other_reserve() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [local, next] = folders.each_ref().map(|it| federation(it.path()));
+    let alice = Member::funded(&local, folders[0].path());
+    let there = Member::join(&next, folders[1].path().join("alice"));
+    let (to, file) = (there.succeeds("account")["address"].take(), alice.0.with_extension("csv"));
+    let mut shop = harbormint_devnet::LocalShop::new(&local).unwrap();
+    shop.restart().unwrap();
+    super::shop_server::sell(&shop.api, &alice, "sale", 20);
+    let invite = Invite::new(next.federation(), vec![next.url(Node::Gateway(0))]).to_string();
+    carry(&local, &["--wind-down", "Bye", "--successor", &invite]);
+    wait_for_link(&local.url(Node::Gateway(0)), 1);
+    shop.kill();
+    for member in [&alice, &Member(shop.folder.join("wallet"))] {
+        while member.succeeds("balance")["winding_down"].is_null() {}
+    }
+    shop.restart().unwrap();
+
+    fs::write(&file, format!("payee,amount\n{to},30\n")).unwrap();
+    let refused = alice.exits(1, &format!("pay-many {} --key may", file.display()));
+    assert_eq!(refused["error"]["code"], 739);
+    let payout = serde_json::json!({ "amount": 20, "to": to });
+    let refused =
+        super::shop_server::settled(|| shop.api.post("/v1/payouts", Some("all"), &payout));
+    assert_eq!(refused["error"]["code"], 739);
+}

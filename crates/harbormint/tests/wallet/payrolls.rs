@@ -94,8 +94,22 @@ fn a_payroll_that_has_begun_says_so_while_the_mint_is_silent() {
     local.guardians().for_each(|node| local.kill(node).unwrap());
     fs::write(&file, format!("payee,amount\n{payee},3\n{payee},4\n")).unwrap();
     let rows = office.exits(3, &format!("{command} --timeout 1"))["payments"].take();
-    assert_eq!((&rows[0]["token"], &rows[1]["status"]), (&token, &json!("unpaid")));
-    office.exits(1, &format!("pay-many {} --key june --timeout 1", file.display()));
+    assert_eq!((&rows[0]["token"], &rows[1]["status"]), (&token, &json!("unknown")));
+}
+
+#[test]
+fn a_restored_wallet_calls_no_paid_row_unpaid_while_the_mint_is_silent() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut local, office, bob) = euros(folder.path());
+    let (to, file) = (bob.succeeds("account")["address"].take(), folder.path().join("wages.csv"));
+    let command = format!("pay-many {} --key may", file.display());
+    fs::write(&file, format!("payee,amount\n{to},3\n")).unwrap();
+    office.succeeds(&command);
+    let (heir, _) = office.restore(&local, "--direct");
+
+    local.guardians().for_each(|node| local.kill(node).unwrap());
+    let again = heir.exits(3, &format!("{command} --timeout 1"));
+    assert_eq!(again["payments"][0]["status"], "unknown");
 }
 
 #[test]

@@ -262,3 +262,19 @@ fn a_script_is_not_asked_in_the_background_or_with_yes() {
     shell.ends();
     assert_eq!(alice.spendable(), 400);
 }
+
+#[test]
+fn a_restore_on_a_new_machine_reads_the_words_and_the_invite() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, alice, _) = alice_and_bob(folder.path());
+    let (backup, held) = (alice.succeeds("words"), alice.spendable());
+    let heir = Member(folder.path().join("heir"));
+    let mut shell = Shell::open(&heir);
+    shell.types("wallet restore --yes --timeout 600\n");
+    shell.shows("the invite code: ");
+    for part in ["words", "invite"] {
+        shell.types(&format!("{}\n", backup[part].as_str().unwrap()));
+    }
+    shell.ends();
+    assert_eq!(heir.spendable(), held);
+}

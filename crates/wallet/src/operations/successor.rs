@@ -7,7 +7,7 @@ use harbormint_protocol::{Address, Amount, Federation, Invite};
 use harbormint_reserve::{Accounts, Holding, Reserve};
 use harbormint_transport::http::proxy::Proxy;
 
-use crate::{Error, Network, Wallet, fetch_federation_via};
+use crate::{Destination, Error, Network, Recipient, Wallet, fetch_federation_via};
 
 /// Whether the mint with the invite code `successor` has the reserve of `federation`, if it can be reached.
 pub async fn shares_reserve(
@@ -24,15 +24,22 @@ pub async fn shares_reserve(
 }
 
 impl Wallet {
-    /// Fails if `to` may be an account that only a wallet at another reserve knows.
+    /// Fails if one of `to` may be an account that only a wallet at another reserve knows.
     pub async fn refuse_stranding(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         proxy: &Proxy,
-        to: Address,
+        to: impl IntoIterator<Item = Recipient>,
     ) -> Result<(), Error> {
         let Some(successor) = self.wind_down().and_then(|it| it.successor) else { return Ok(()) };
-        if Holding::of(to.0).is_some() || self.accounts()?.contains(&to) {
+        let own = self.accounts()?;
+        let foreign = Vec::from_iter(to.into_iter().filter_map(|to| match to {
+            Recipient::Reserve(Destination::Account(it)) if Holding::of(it).is_none() => {
+                Some(Address(it)).filter(|it| !own.contains(it))
+            }
+            _ => None,
+        }));
+        if foreign.is_empty() {
             return Ok(());
         }
         let why = match shares_reserve(&self.federation, &successor, proxy, network.timeout).await {
@@ -42,13 +49,16 @@ impl Wallet {
             }
             None => "the wallet cannot reach the other mint to see whether it has the same reserve",
         };
-        if network.balance(to.0).await? > Amount::ZERO || !network.transfers(to.0).await?.is_empty()
-        {
-            return Ok(());
+        for to in foreign {
+            if network.balance(to.0).await? == Amount::ZERO
+                && network.transfers(to.0).await?.is_empty()
+            {
+                return Err(Error::CashOut(format!(
+                    "the account {to} has never been used at this reserve, and {why}. Take the \
+                     money out with `harbormint wallet cash-out`, and pay it in there"
+                )));
+            }
         }
-        Err(Error::CashOut(format!(
-            "that account has never been used at this reserve, and {why}. Take the money out with \
-             `harbormint wallet cash-out`, and pay it in there"
-        )))
+        Ok(())
     }
 }

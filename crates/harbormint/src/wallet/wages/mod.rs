@@ -132,7 +132,17 @@ impl Layout<'_> {
                 "{first},{next} may be one amount, or two cells. Make the amount the last column"
             ));
         }
-        let amount = parse_amount(&cells[*amount], self.unit);
+        let text = &cells[*amount];
+        let amount = parse_amount(text, self.unit);
+        // Spreadsheets part cells with semicolons where a comma comes before the decimals.
+        if self.delimiter == b';'
+            && self.unit.is_none_or(|it| it.decimals == 0)
+            && let (Ok(large), Ok(small)) =
+                (&amount, parse_amount(&text.replace(",000", ",0"), self.unit))
+            && *large != small
+        {
+            return Err(format!("{text} may be {small} or {large}. Write it with no comma"));
+        }
         if amount == Ok(Amount::ZERO) {
             return Ok(None);
         }

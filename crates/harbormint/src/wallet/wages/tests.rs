@@ -181,3 +181,15 @@ fn a_column_is_paid_only_if_no_other_could_be_meant() {
     assert_eq!(paid(text, &headings), [(address(7), 500)]);
     assert_eq!(read_by(text, &headings, |it| it.into()).unwrap()[0].label.memo, "Mai");
 }
+
+#[test]
+fn with_no_decimals_three_zeros_behind_a_decimal_comma_are_no_thousands() {
+    let read = |delimiter: char, amount: &str| {
+        let text = format!("payee{delimiter}amount\n{}{delimiter}\"{amount}\"\n", address(7));
+        let file = WageFile::read(text.as_bytes(), &Headings::default(), None);
+        file.ok().map(|it| it.payments().next().unwrap().1.amount.0)
+    };
+    assert_eq!([read(';', "500,000"), read(';', "1500,000"), read('\t', "1500,000")], [None; 3]);
+    let clear = [read(',', "500,000"), read(';', "1,000,000"), read(';', "500,0000")];
+    assert_eq!(clear, [500_000, 1_000_000, 500].map(Some));
+}

@@ -1,0 +1,13 @@
+# Bug 1666: `reconcile` passed a short bank, by the balance of an earlier download
+
+**Mended.** A separate test of the clients found it. Release 0.5 does not have it.
+
+**How it showed.** The keeper downloaded the day's statement at noon, from 100 to 160, and again at night, from 100 to 100. `reconcile` held the accounts against 160, and passed. It also ignored every statement after one whose closing balance was dated at the end of a month that had not ended.
+
+**The cause.** The reserve keeps the latest closing balance. It took the noon's for the later one, since that opened with the sum at which the night's closed. And it believed any date.
+
+**The fix.** Two statements with one opening balance do not follow each other, so the bank's number decides, or else the order of import. A balance with a date that is still to come counts as of its last entry.
+
+**What it costs.** Of two such statements with no numbers, the earlier must be imported first. A balance that was dated ahead, and is first imported after that date, still counts as of it.
+
+**The test.** federation: `no_earlier_download_hides_that_the_bank_is_short`.
