@@ -633,3 +633,5 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1669](bug-1669-three-zeros-pay-a-thousandfold.md): with no decimals, one column of wages was read in two ways.
 - [1670](bug-1670-restore-leaves-the-words-to-the-shell.md): at a terminal, `restore` left the pasted words to the shell.
 - [1671](bug-1671-payroll-calls-paid-rows-unpaid.md): with the mint silent, a restored wallet called paid rows unpaid.
+- [1672](bug-1672-reconcile-misses-a-notification.md): `reconcile` can call a sound bank short until the next statement. **Open.**
+- [1673](bug-1673-three-texts-were-misread.md): three texts were read in part, with no objection.

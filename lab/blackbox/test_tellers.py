@@ -34,6 +34,12 @@ class Tellers(InTown):
         self.assertEqual(self.town.ada("account")["amount"], 3000)
         self.assertEqual(self.drawer("Late"), ["0.00", "0.00"])
 
+    def test_two_references_name_nobody(self) -> None:
+        key, own = self.add("Market"), self.town.ada("deposit")["reference"]
+        with self.assertRaises(urllib.error.HTTPError):
+            self.town.teller(key=key, reference=f"{own} RF98ZZZZZZZZX0")
+        self.assertIn("customer", self.town.teller(key=key, reference=own[2:]))
+
     def test_a_restored_reserve_never_denies_an_entry_that_it_has(self) -> None:
         key = self.add("Market")
         self.town.ada("cash-out", "40.00", "--cash")

@@ -74,7 +74,7 @@ impl Booking {
             "/RvslInd" if !["false", "0", ""].contains(&text.to_lowercase().as_str()) => {
                 self.entry.reversal = Some(Reversal::Unproved);
             }
-            "/Sts" | "/Sts/Cd" if !text.is_empty() => self.status = text.into(),
+            "/Sts" | "/Sts/Cd" | "/Sts/Prtry" if !text.is_empty() => self.status = text.into(),
             "/BookgDt/Dt" | "/BookgDt/DtTm" => self.entry.date = xml::day(text)?,
             "/AcctSvcrRef" => self.entry.reference = cut(text, 70),
             "/BkTxCd/Domn/Fmly/SubFmlyCd" => self.is_return |= RETURN_CODES.contains(&text),
@@ -123,7 +123,9 @@ impl Booking {
     pub fn finish(mut self, account: &str, scale: &Scale) -> Result<Option<(Entry, u64)>, String> {
         let lacks = "an entry lacks its amount or its direction";
         let (amount, is_credit) = self.amount.zip(self.is_credit).ok_or(lacks)?;
-        if self.status != "BOOK" || amount == 0 {
+        if self.status.is_empty() {
+            return Err("an entry does not say whether it is booked".into());
+        } else if !self.status.eq_ignore_ascii_case("BOOK") || amount == 0 {
             return Ok(None);
         }
         let (shares, misfit) = self.split(amount, scale);

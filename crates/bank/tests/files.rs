@@ -50,6 +50,7 @@ fn versions_prefixes_and_encodings_give_the_same_entry() {
     let declared = |name| format!("<?xml version='1.0' encoding='{name}'?>\r\n{plain}");
     for file in [
         version_8.into_bytes(),
+        plain.replace("BOOK", "Book").into_bytes(),
         prefixed.into_bytes(),
         format!("\u{feff}{}", declared("UTF-8")).into_bytes(),
         declared("ISO-8859-1").chars().map(|it| it as u8).collect(),
@@ -94,6 +95,7 @@ fn a_bad_file_is_refused_with_its_cause() {
         (statement(&entry("1", "&b;", "")), "well-formed"),
         (sound.replace("</Document>", ""), "ends too early"),
         (sound.replace("EUR", "CHF"), "CHF"),
+        (sound.replace("<Sts>BOOK</Sts>", ""), "whether it is booked"),
         (sound.replace(IBAN, "DE89370400440532013000"), "not about"),
         (sound.replace("CRDT", "?"), "direction"),
         (sound.replace("2027-01-08", "now"), "no date"),

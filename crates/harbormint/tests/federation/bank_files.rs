@@ -389,3 +389,20 @@ fn no_earlier_download_hides_that_the_bank_is_short() {
         assert_short(&report("01-05", ["100", "100"], &night));
     });
 }
+
+#[test]
+fn a_notification_of_the_closing_day_counts_beside_an_equal_entry() {
+    harbormint_known_bug::fails(1672, "less than the reserve owes", || {
+        with_office(|office| {
+            let paid = |id: &str| {
+                let ids = format!("<Refs><EndToEndId>{id}</EndToEndId></Refs><RmtInf>");
+                entry("50", id, &text(&office.reference).replace("<RmtInf>", &ids))
+            };
+            let statement = report("01-08", ["0", "50"], &paid("A"));
+            assert_even(office, &statement);
+            notify(office, &paid("B"));
+            assert_eq!(office.balance(), 10_000);
+            assert_even(office, &statement);
+        });
+    });
+}

@@ -39,6 +39,12 @@ pub fn is_own(word: &str, unit: Option<&Unit>) -> bool {
     unit.is_some_and(|unit| unit.is_called(code_of(word).unwrap_or(word)) || unit.is_called(word))
 }
 
+/// `text` without a name of the mint's unit at its end, as in `50 euros`.
+pub fn without_own<'a>(text: &'a str, unit: Option<&Unit>) -> &'a str {
+    let rest = text.trim_end_matches(char::is_alphabetic);
+    if is_own(&text[rest.len()..], unit) { rest } else { text }
+}
+
 /// The first word of a heading or a title that names other money than the mint's.
 pub fn foreign_word<'a>(text: &'a str, unit: Option<&Unit>) -> Option<&'a str> {
     // These codes are everyday words too.

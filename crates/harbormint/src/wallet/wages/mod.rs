@@ -124,9 +124,10 @@ impl Layout<'_> {
         let (cells, Columns { payee, amount, memo, .. }) = (&row.cells, &self.columns);
         if self.delimiter == b','
             && let [first, next, ..] = &cells[*amount..]
+            && let rest = currencies::without_own(next, self.unit)
             && [self.unit, None]
                 .iter()
-                .any(|unit| parse_amount(&format!("{first},{next}"), *unit).is_ok())
+                .any(|unit| parse_amount(&format!("{first},{rest}"), *unit).is_ok())
         {
             return Err(format!(
                 "{first},{next} may be one amount, or two cells. Make the amount the last column"

@@ -74,6 +74,7 @@ fn doubt_is_refused_with_its_cause() {
         ("payee,amount\n@,1\n\n@,12,50", "line 4: it has more cells"),
         ("payee,amount,note\n@,1,250", "may be one amount"),
         ("payee,amount,\n@,€12,50", "may be one amount"),
+        ("payee,amount,memo\n@,2,\n@,0,50 Euro", "may be one amount"),
         ("payee,amount,memo\n@,1,250.00", "may be one amount"),
         ("payee;amount\r\n@;1\r\n@;1.250", "line 3: that is not clearly"),
         ("payee,Amount (cents)\n@,125000", "says \"cents\""),

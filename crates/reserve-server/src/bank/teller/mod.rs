@@ -97,8 +97,8 @@ impl Book {
 
     fn customer(&self, told: &str) -> Result<Option<Customer>> {
         // People leave the two letters out.
-        let found = [reference::find(told), reference::find(&format!("RF{told}"))];
-        let reference = found.into_iter().flatten().next().unwrap_or_default();
+        let mut found = reference::find(&format!("RF{told}"));
+        let reference = found.pop_first().filter(|_| found.is_empty()).unwrap_or_default();
         Ok(self.member_with(&reference)?.map(|account| Customer {
             reference: reference::printed(&reference),
             account,

@@ -132,7 +132,7 @@ fn describe(outcome: Result<Counter, Objection>, amount: Option<Amount>) -> Valu
         }
         Err(Objection::Copy) => Rejection::Copy.to_string(),
         Err(Objection::UnknownMember) => {
-            "nobody has that reference. Check it, and have the member open Deposit in their wallet"
+            "that is not one member's reference. Check it, and have the member open Deposit in their wallet"
                 .into()
         }
         Err(Objection::OverLimit(room)) => {
