@@ -6,8 +6,10 @@
 
 **The cause.** The reserve keeps the latest closing balance. It took the noon's for the later one, since that opened with the sum at which the night's closed. And it believed any date.
 
-**The fix.** Two statements with one opening balance do not follow each other, so the bank's number decides, or else the order of import. A balance with a date that is still to come counts as of its last entry.
+**The fix.** Two statements that open alike, and share their first or last entry, are one statement, and the longer is the later. A balance with a date that is still to come counts as of its last entry.
 
-**What it costs.** Of two such statements with no numbers, the earlier must be imported first. A balance that was dated ahead, and is first imported after that date, still counts as of it.
+**What failed.** At first the order of import decided between any two that open alike. A separate review showed that an empty morning's statement could then hide a shortfall.
+
+**What is left.** A balance that was dated ahead, and is first imported after that date, still counts as of it.
 
 **The test.** federation: `no_earlier_download_hides_that_the_bank_is_short`.

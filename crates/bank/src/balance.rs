@@ -23,6 +23,9 @@ pub struct Closing {
     pub amount: i64,
     opening: Option<i64>,
     sequence: Option<u64>,
+    /// How many entries its statement has, and the references of the first and the last.
+    #[serde(default)]
+    entries: (usize, Vec<String>),
     /// The day of the last entry that it includes, or else of its opening balance.
     #[serde(skip)]
     #[borsh(skip)]
@@ -44,10 +47,18 @@ impl Closing {
         let day = all.iter().map(|it| it.date.clone()).max()?;
         all.retain(|it| it.date == day);
         all.drain(..all.len().saturating_sub(DAY_CLOSINGS_MAX));
-        // Two that open alike may be one statement, downloaded twice in a day.
-        let follows = |a: &Self, b: &Self| a.opening == Some(b.amount) && a.opening != b.opening;
-        let is_last = |it| !all.iter().any(|other| follows(other, it) && !follows(it, other));
+        let is_last = |it: &Self| !all.iter().any(|other| other.follows(it) && !it.follows(other));
         all.iter().max_by_key(|it| (is_last(it), it.sequence)).cloned()
+    }
+
+    /// A statement that is downloaded twice in a day has the same oldest entry, and has grown.
+    fn follows(&self, other: &Self) -> bool {
+        let ((count, ends), (other_count, other_ends)) = (&self.entries, &other.entries);
+        if self.opening == other.opening && ends.iter().any(|it| other_ends.contains(it)) {
+            count > other_count
+        } else {
+            self.opening == Some(other.amount)
+        }
     }
 }
 
@@ -152,6 +163,8 @@ impl Balances {
         let last = entries.iter().filter(|(it, _)| it.is_in_balance).map(|(it, _)| &it.date).max();
         let unchanged_since = last.cloned().or(opened).filter(|it| !it.is_empty());
         let (amount, sequence) = (scale.floor(closing), self.sequence);
-        Ok(Some(Closing { date, amount, opening, sequence, unchanged_since }))
+        let ends = entries.first().into_iter().chain(entries.last());
+        let entries = (entries.len(), ends.map(|(it, _)| it.reference.clone()).collect());
+        Ok(Some(Closing { date, amount, opening, sequence, entries, unchanged_since }))
     }
 }

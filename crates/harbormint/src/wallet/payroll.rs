@@ -127,7 +127,12 @@ impl Visit<'_> {
         recalled?;
         let payments: Vec<_> = file.payments().map(|(_, payment)| payment.clone()).collect();
         let unpaid = payments.iter().filter(|it| matches!(self.wallet.paid_before(it), Ok(None)));
-        self.wallet.refuse_stranding(&self.network, &self.proxy, unpaid.map(|it| it.to)).await?;
+        let reachable =
+            self.wallet.refuse_stranding(&self.network, &self.proxy, unpaid.map(|it| it.to)).await;
+        if reachable.is_err() && !payroll.dry_run {
+            return Ok(self.standing(&file, reachable));
+        }
+        reachable?;
         let Quote { count, total, fees } = self.wallet.quote_many(&payments)?;
         let left = self.wallet.balance()?.spendable.try_sub(total)?.try_sub(fees)?;
         let before = payments.len() - count;

@@ -385,8 +385,15 @@ fn no_earlier_download_hides_that_the_bank_is_short() {
 
         let noon = on("01-05", credit("60", "B"));
         assert_even(office, &report("01-05", ["100", "160"], &noon));
-        let night = noon + &on("01-05", entry("-60", "C", &text("Card payment")));
-        assert_short(&report("01-05", ["100", "100"], &night));
+        let spent = |name| entry("-60", name, &text("Card payment"));
+        assert_short(&report("01-05", ["100", "100"], &(on("01-05", spent("C")) + &noon)));
+        assert_short(&report("01-05", ["100", "160"], &noon));
+
+        // The morning's has no entry, and is imported last.
+        office
+            .refused(reconcile(office, &report("01-06", ["100", "40"], &on("01-06", spent("D")))));
+        let said = office.refused(reconcile(office, &report("01-06", ["100", "100"], "")));
+        assert!(said.contains("120.00 EUR less"), "{said}");
     });
 }
 

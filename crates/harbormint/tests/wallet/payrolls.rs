@@ -95,6 +95,7 @@ fn a_payroll_that_has_begun_says_so_while_the_mint_is_silent() {
     fs::write(&file, format!("payee,amount\n{payee},3\n{payee},4\n")).unwrap();
     let rows = office.exits(3, &format!("{command} --timeout 1"))["payments"].take();
     assert_eq!((&rows[0]["token"], &rows[1]["status"]), (&token, &json!("unknown")));
+    office.exits(3, &format!("pay-many {} --key june --timeout 1", file.display()));
 }
 
 #[test]
