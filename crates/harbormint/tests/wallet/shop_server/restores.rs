@@ -100,6 +100,24 @@ impl Business {
         assert!(adds_up.is_ok(), "{file}{}", self.get("balance"));
     }
 
+    /// Kills the shop, and leaves its wallet as if it had cashed a cheque for each request, and swept none.
+    pub fn kill_after_cashing(&mut self, asked: &[Value]) {
+        self.shop.kill();
+        let mut payer = Wallet::open(&self.payer.0).unwrap();
+        let shop = Wallet::open(&self.shop.folder.join("wallet")).unwrap();
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let (proxy, patience) = (Proxy::default(), Duration::from_secs(600));
+            let network = Network::over(shop.federation(), &shop.gateways(), &proxy, patience);
+            for it in asked {
+                let request = it["request"].as_str().unwrap().parse().unwrap();
+                let written = payer.pay_at_shop(&network, &request, &proxy).await.unwrap();
+                let cheque = payer.cheque(written.saved().unwrap().number).unwrap().unwrap();
+                let tender = shop.read_tender(&request, &cheque.to_string()).unwrap();
+                assert!(shop.cash(&network, &tender).await.unwrap().is_ok());
+            }
+        });
+    }
+
     pub fn stop_mint(&mut self) {
         let guardians = self.local.guardians();
         guardians.clone().for_each(|it| self.local.pause(it).unwrap());
@@ -356,21 +374,7 @@ fn a_cheque_that_a_lost_shop_has_only_cashed_is_swept_without_its_payer() {
     let known = order(&it.shop.api, "known", 1250);
     it.back_up();
     let later = order(&it.shop.api, "later", 300);
-    it.shop.kill();
-    let (mut payer, shop) =
-        (Wallet::open(&it.payer.0).unwrap(), Wallet::open(&it.shop.folder.join("wallet")).unwrap());
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let (proxy, patience) = (Proxy::default(), Duration::from_secs(600));
-        let network = Network::over(shop.federation(), &shop.gateways(), &proxy, patience);
-        for order in [known, later] {
-            let request = order["request"].as_str().unwrap().parse().unwrap();
-            let written = payer.pay_at_shop(&network, &request, &proxy).await.unwrap();
-            let cheque = payer.cheque(written.saved().unwrap().number).unwrap().unwrap();
-            let tender = shop.read_tender(&request, &cheque.to_string()).unwrap();
-            assert!(shop.cash(&network, &tender).await.unwrap().is_ok());
-        }
-    });
-    drop(shop);
+    it.kill_after_cashing(&[known, later]);
     it.put_back(true);
     for (id, held) in [("known", 1250), ("later", 1550)] {
         assert_eq!(it.get(&format!("orders/{id}"))["status"], "paid");

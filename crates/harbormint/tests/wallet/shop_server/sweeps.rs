@@ -1,8 +1,6 @@
 //! What a restored shop knows of cheques that the ledger alone does not lead it to.
 
 use harbormint_known_bug::fails;
-use harbormint_transport::http::proxy::Proxy;
-use harbormint_wallet::Network;
 
 use super::{
     restores::Business,
@@ -50,19 +48,7 @@ fn a_printed_codes_cheque_that_a_lost_shop_has_only_cashed_is_swept_without_its_
     let code = make_code(&it, "Coffee");
     it.back_up();
     let asked = it.shop.api.post(&format!("/pay/{code}"), None, &json!({})).unwrap();
-    it.shop.kill();
-    let (mut payer, shop) =
-        (Wallet::open(&it.payer.0).unwrap(), Wallet::open(&it.shop.folder.join("wallet")).unwrap());
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let (proxy, patience) = (Proxy::default(), Duration::from_secs(600));
-        let network = Network::over(shop.federation(), &shop.gateways(), &proxy, patience);
-        let request = asked["request"].as_str().unwrap().parse().unwrap();
-        let written = payer.pay_at_shop(&network, &request, &proxy).await.unwrap();
-        let cheque = payer.cheque(written.saved().unwrap().number).unwrap().unwrap();
-        let tender = shop.read_tender(&request, &cheque.to_string()).unwrap();
-        assert!(shop.cash(&network, &tender).await.unwrap().is_ok());
-    });
-    drop(shop);
+    it.kill_after_cashing(&[asked]);
     it.put_back(true);
     let held = it.get("balance")["spendable"].take();
     fails(905, "holds 0", || assert!(held == 300, "the shop holds {held}"));
