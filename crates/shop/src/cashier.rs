@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use harbormint_protocol::Payee;
 use harbormint_wallet::{self as wallet, ShopRefusal};
 use tokio::{
     sync::Semaphore,
@@ -14,10 +13,8 @@ use tracing::warn;
 use crate::{
     delivery::Delivery,
     error::Error,
-    limits::{
-        BATCH_SPACING, BATCH_TOKENS_MAX, BATCHES_AT_ONCE_MAX, MINT_TIMEOUT, RETRY_DELAY,
-        UPKEEP_INTERVAL,
-    },
+    filing,
+    limits::{BATCH_SPACING, BATCH_TOKENS_MAX, BATCHES_AT_ONCE_MAX, MINT_TIMEOUT, UPKEEP_INTERVAL},
     orders, recall, revocations,
     shop::{Paid, Queue, Shop, Stage, insist},
 };
@@ -43,6 +40,12 @@ impl Shop {
 }
 
 async fn take(shop: &Arc<Shop>, delivery: Arc<Delivery>) -> Result<Option<ShopRefusal>, Error> {
+    let (payee, needs_mark) = (delivery.request.terms().payee, delivery.tender.hides_root());
+    // The shop may have stopped between a sweep and its mark.
+    let mut unmarked = None;
+    if needs_mark && shop.wallet.sweep_of(&payee)?.is_some() {
+        unmarked = Some(shop.cashier.unmarked.read().await);
+    }
     shop.wait_for(Stage::Asking).await;
     let turn = shop.cashier.cashings.acquire().await;
     let cash = || async { shop.wallet.cash(&shop.network(), &delivery.tender).await };
@@ -50,9 +53,16 @@ async fn take(shop: &Arc<Shop>, delivery: Arc<Delivery>) -> Result<Option<ShopRe
     drop(turn);
     let (payment, refusal) = match cashed {
         Ok(takings) => {
+            if needs_mark && unmarked.is_none() {
+                unmarked = Some(shop.cashier.unmarked.read().await);
+            }
             let (token_id, operation) = (delivery.tender.token_id(), shop.sweep(takings).await);
-            if delivery.tender.hides_root() {
-                mark_swept(shop, &delivery.request.terms().payee).await?;
+            // Without that mark, a restored shop would not call the order paid.
+            if let Some(unmarked) = unmarked {
+                let due = shop.books.run(move |books| revocations::note_swept(books, &payee));
+                let subject = due.await?;
+                drop(unmarked);
+                filing::file_sweep(shop, &subject).await?;
             }
             let amount = Some(delivery.tender.amount());
             (Some(Paid { amount, token_id: Some(token_id), operation }), None)
@@ -68,23 +78,6 @@ async fn take(shop: &Arc<Shop>, delivery: Arc<Delivery>) -> Result<Option<ShopRe
         payment.map_or(Ok(()), |it| orders::record_payment(shop, books, &delivery.request, it))
     });
     recorded.await.map(|()| refusal)
-}
-
-/// Without that mark, a restored shop would not call the order paid. If it cannot be filed now, it stays due.
-async fn mark_swept(shop: &Shop, payee: &Payee) -> Result<(), Error> {
-    use wallet::Error::{ChangeUnfinished, InsufficientFunds, NoAnswer};
-    let _turn = shop.cashier.marking.lock().await;
-    while let Err(error) = shop.wallet.mark_swept(&shop.network(), payee).await {
-        warn!(%error, "the sweep of an old wallet's cheque is not in the ledger");
-        let may_pass =
-            matches!(error, NoAnswer { .. } | ChangeUnfinished { .. } | InsufficientFunds(_));
-        if !may_pass || shop.holds_nothing()? {
-            let payee = *payee;
-            return shop.books.run(move |books| revocations::note_swept(books, &payee)).await;
-        }
-        sleep(RETRY_DELAY).await;
-    }
-    Ok(())
 }
 
 /// A payment is swept at once while the shop is quiet. Once it is busy, those that wait share a request.

@@ -30,6 +30,7 @@ mod database;
 mod delivery;
 mod error;
 mod events;
+mod filing;
 mod idempotency;
 mod ledger;
 mod limits;

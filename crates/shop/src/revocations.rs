@@ -4,7 +4,7 @@
 //! Each such *subject* has a list of marks in the ledger, and the last says whether it is revoked. A mark
 //! costs a fee and a request, so an order gets one only if a backup could bring it back.
 //! A backup voids all keys anyway, so a key's mark is never read. It only gives an older image away.
-//! The sweep of an old wallet's cheque waits in the same queue, if the shop had no note to file it with.
+//! The sweep of an old wallet's cheque needs a mark too. `filing.rs` files them all.
 
 use std::sync::Arc;
 
@@ -12,15 +12,13 @@ use harbormint_protocol::{Amount, Payee};
 use harbormint_reserve::HttpReserve;
 use harbormint_wallet::{self as wallet, KeyUse, Mark, Network, Route, Wallet};
 use rusqlite::Connection;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
-use tracing::warn;
 
 use crate::{
     books::{id_from, read, write},
     error::Error,
-    limits::{BATCH_TOKENS_MAX, PATIENCE, RETRY_DELAY, REVOCATIONS_MAX},
+    limits::{BATCH_TOKENS_MAX, REVOCATIONS_MAX},
     revocable::LIVE,
-    shop::{Shop, Stage, insist},
+    shop::{Shop, insist},
 };
 
 const REVOKED: &str = "revoked";
@@ -61,10 +59,10 @@ pub fn revoke_secret(books: &Connection, key: &str, text: &str) -> Result<(), Er
     write(books, "REPLACE INTO revocable VALUES (?, 0, 'revoked', 0)", [subject]).map(drop)
 }
 
-/// Has the sweep of the cheque for `payee` filed, once the shop has a note for that.
-pub fn note_swept(books: &Connection, payee: &Payee) -> Result<(), Error> {
+/// Has the sweep of the cheque for `payee` filed, and returns its subject.
+pub fn note_swept(books: &Connection, payee: &Payee) -> Result<String, Error> {
     let subject = format!("swept {payee}");
-    write(books, "REPLACE INTO revocable VALUES (?, 0, 'revoked', 0)", [subject]).map(drop)
+    write(books, "REPLACE INTO revocable VALUES (?, 0, 'revoked', 0)", [&subject]).map(|_| subject)
 }
 
 /// For a code, which may have been removed before under the same id.
@@ -79,53 +77,17 @@ fn forget_if_idle(books: &Connection, subject: &str) -> Result<(), Error> {
     write(books, query, [subject]).map(drop)
 }
 
-/// Waits for the mark of `subject`, if one is due and can be filed. The books have it in any case.
-pub async fn until_filed(shop: &Arc<Shop>, subject: String) -> Result<(), Error> {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        let (change, own) = (shop.changes.next(&subject), subject.clone());
-        let is_due = shop.with_books(move |shop, books| {
-            let query = "SELECT 1 FROM revocable WHERE subject = ? AND due IS NOT NULL";
-            Ok(books.prepare_cached(query)?.exists([own])? && !shop.holds_nothing()?)
-        });
-        if !is_due.await? {
-            return Ok(());
-        }
-        shop.new_revocation.notify_one();
-        if timeout_at(deadline, change).await.is_err() {
-            return Ok(());
-        }
-    }
-}
-
-/// Files the marks that are due. It also looks unasked, since another process removes keys.
-pub async fn file(shop: Arc<Shop>) -> Result<(), Error> {
-    shop.wait_for(Stage::Current).await;
-    loop {
-        for (subject, text) in shop.books.run(due).await? {
-            if shop.holds_nothing()? {
-                break;
-            }
-            let marked = mark(&shop.wallet, &shop.network(), &subject, &text).await;
-            if let Err(error) = marked.and_then(|()| shop.keep_amendments()) {
-                warn!(%error, subject, "a cancellation or a removal is not in the ledger yet");
-                sleep(RETRY_DELAY).await;
-                break;
-            }
-            let filed = shop.with_books(move |shop, books| {
-                shop.changes.announce(&subject);
-                note_filed(books, &subject, &text)
-            });
-            filed.await?;
-        }
-        let _ = timeout(RETRY_DELAY, shop.new_revocation.notified()).await;
-    }
-}
-
-/// Each subject that needs a mark, and what that is to say. The oldest comes first.
+/// Each subject that needs a mark, and what that is to say. The oldest comes first, but sweeps last, since they come in crowds.
 pub fn due(books: &Connection) -> Result<Vec<(String, String)>, Error> {
-    let query = "SELECT subject, due FROM revocable INDEXED BY due_marks WHERE due IS NOT NULL ORDER BY rowid";
+    let query = "SELECT subject, due FROM revocable INDEXED BY due_marks WHERE due IS NOT NULL
+        ORDER BY subject LIKE 'swept %', rowid";
     read(books, query, (), |row| row.try_into())
+}
+
+/// What the mark of `subject` is to say, if it needs one.
+pub fn due_for(books: &Connection, subject: &str) -> Result<Option<String>, Error> {
+    let query = "SELECT due FROM revocable WHERE subject = ? AND due IS NOT NULL";
+    Ok(read(books, query, [subject], |row| row.get(0))?.pop())
 }
 
 pub fn note_filed(books: &Connection, subject: &str, text: &str) -> Result<(), Error> {

@@ -29,7 +29,7 @@ use crate::{
     codes::{self, Code},
     delivery,
     error::Error,
-    events,
+    events, filing,
     idempotency::IdempotencyKey,
     ledger::Entries,
     limits::{BODY_BYTES_MAX, PATIENCE, TILL_MEMORY_S, WAIT_S_MAX},
@@ -224,7 +224,7 @@ async fn cancel_order(
 ) -> Answer<Order> {
     shown_to(role, recall::order(&shop, &id).await?)?;
     let order = shop.with_books(move |shop, books| orders::cancel(shop, books, &id)).await?;
-    revocations::until_filed(&shop, revocations::of_order(&order.id)).await.map(|()| Json(order))
+    filing::until_filed(&shop, revocations::of_order(&order.id)).await.map(|()| Json(order))
 }
 
 async fn qr_code(
@@ -266,7 +266,7 @@ async fn remove_code(
 ) -> Answer {
     let subject = revocations::of_code(&id);
     shop.books.run(move |books| codes::remove(books, &id, role)).await?;
-    revocations::until_filed(&shop, subject).await.map(|()| Json(json!({})))
+    filing::until_filed(&shop, subject).await.map(|()| Json(json!({})))
 }
 
 async fn request_for_code(shop: Shared, id: Path<String>, body: Body) -> Answer {
@@ -342,8 +342,6 @@ async fn create_transfer(
 ) -> Answer<Transfer> {
     let (key, asked) = (IdempotencyKey::of(&headers)?, read_json(body).await?);
     let deadline = Instant::now() + PATIENCE;
-    // It may take the last note, so the marks that wait for one go first.
-    drop(timeout_at(deadline, shop.cashier.marking.lock()).await);
     let id = transfers::create(&shop, key, order.clone(), asked).await?;
     match wait_for_transfer(&shop, TransferPath { id, order }, deadline).await {
         // The treasurer has found another payment under its key.

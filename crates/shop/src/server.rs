@@ -24,12 +24,13 @@ use crate::{
     config::public_url,
     database::{Database, skip_numbers},
     error::Error,
+    filing,
     limits::{
         BATCHES_AT_ONCE_MAX, CONNECTIONS_MAX, HELD_BYTES_MAX, LOOK_UPS_AT_ONCE_MAX, MINT_TIMEOUT,
         SPARE_DESCRIPTORS, WEBHOOK_TIMEOUT,
     },
     metrics::Metrics,
-    orders, owner, recall, revocations, routes,
+    orders, owner, recall, routes,
     shop::{Cashier, Changes, Shop, Stage, Ways},
     transfers, treasurer,
     webhooks::{self, Webhook},
@@ -117,7 +118,7 @@ async fn run(
     tasks.spawn_on(recall::answer(shop.clone(), questions), for_wallet);
     tasks.spawn_on(treasurer::make_transfers(shop.clone()), for_wallet);
     tasks.spawn_on(treasurer::keep_up(shop.clone()), for_wallet);
-    tasks.spawn_on(revocations::file(shop.clone()), for_wallet);
+    tasks.spawn_on(filing::keep_filing(shop.clone()), for_wallet);
     if let Some(url) = config.webhook {
         let http = proxy.client_for(url.as_str()).timeout(WEBHOOK_TIMEOUT).build()?;
         tasks.spawn(webhooks::post_events(shop.clone(), Arc::new(Webhook { http, url })));

@@ -13,7 +13,7 @@ use harbormint_wallet::{self as wallet, Network, Order, Route, Takings, Wallet};
 use rusqlite::Connection;
 use tokio::{
     runtime::Handle,
-    sync::{Mutex, Notify, Semaphore, futures::Notified, mpsc, oneshot, watch},
+    sync::{Mutex, Notify, RwLock, Semaphore, futures::Notified, mpsc, oneshot, watch},
     time::{sleep, timeout},
 };
 use tracing::warn;
@@ -104,6 +104,10 @@ pub struct Cashier {
     pub cashings: Semaphore,
     /// Held while the sweep of an old wallet's cheque is filed. Those who wait keep their order.
     pub marking: Mutex<()>,
+    /// Held while any mark that is due is filed.
+    pub filing: Mutex<()>,
+    /// Shared by the sweeps whose marks the books do not have as due yet. A new transfer needs it alone.
+    pub unmarked: RwLock<()>,
     pub sweeps: mpsc::UnboundedSender<Sweep>,
     pub questions: mpsc::UnboundedSender<Question>,
 }
@@ -132,8 +136,9 @@ impl Cashier {
         let ((sweeps, queue), (questions, asked)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let cashings = Semaphore::new(CASHINGS_AT_ONCE_MAX);
+        let (marking, filing, unmarked) = Default::default();
         (
-            Self { threads, cashings, marking: Mutex::default(), sweeps, questions },
+            Self { threads, cashings, marking, filing, unmarked, sweeps, questions },
             Queue(queue),
             Questions(asked),
         )

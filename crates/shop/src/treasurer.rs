@@ -15,6 +15,7 @@ use tracing::warn;
 
 use crate::{
     error::Error,
+    filing,
     limits::{BUSY_PAUSE, MINT_TIMEOUT, RETRY_DELAY, UPKEEP_INTERVAL},
     recall, refunds,
     shop::{Shop, Stage},
@@ -223,12 +224,21 @@ async fn pay(
             Some(first) => refunds::check_order(shop, order, payment, first.number).await?,
         }
     }
+    let mut way = None;
+    if wallet.paid_before(payment)?.is_none() {
+        // A key that is used takes no note, and an empty shop must still find how it has ended.
+        match filing::clear_the_way(shop).await {
+            Err(why) if is_unused(shop, payment).await? => return Err(why),
+            cleared => way = cleared.ok(),
+        }
+    }
     // That call has the wallet's turn to spend, which customers' tokens need too. The reserve's part needs none.
     tokio::select! {
         biased;
         () = until_at_reserve(wallet, payment) => {}
         progress = wallet.pay_at_most_once(&network, payment) => return Ok(progress?),
     }
+    drop(way);
     let begun = wallet.paid_before(payment)?.ok_or(Error::NotFound("payment"))?;
     Ok(wallet.carry_through(&network, begun.number).await?)
 }

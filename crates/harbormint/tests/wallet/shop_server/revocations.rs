@@ -242,3 +242,18 @@ fn a_secret_that_was_replaced_after_a_whole_payout_stays_replaced_after_a_restor
     let secret = it.shop.command("webhook-secret").unwrap();
     fails(1100, "old secret", || assert!(secret == new, "an old secret is back"));
 }
+
+#[test]
+fn a_payout_lets_a_mark_that_is_due_go_first() {
+    let mut it = emptied();
+    it.back_up();
+    it.shop.kill();
+    let new = it.shop.command("webhook-secret --rotate").unwrap();
+    it.shop.restart().unwrap();
+    let (sale, token) = (order(&it.shop.api, "B", 64), it.payer.token("send 64"));
+    assert_eq!(settled(|| deliver(&it.shop.api, &sale, &token)), "paid");
+    assert_eq!(it.transfer("payouts", "next", 64), "done");
+    it.put_back(true);
+    it.get("balance");
+    assert!(it.shop.command("webhook-secret").unwrap() == new, "an old secret is back");
+}

@@ -2,11 +2,7 @@
 
 use harbormint_known_bug::fails;
 
-use super::{
-    restores::Business,
-    revocations::{make_code, until_filed},
-    *,
-};
+use super::{restores::Business, revocations::make_code, *};
 
 #[test]
 fn orders_that_old_cheques_have_paid_stay_paid_after_a_whole_payout_and_a_restore() {
@@ -22,7 +18,7 @@ fn orders_that_old_cheques_have_paid_stay_paid_after_a_whole_payout_and_a_restor
         for (sale, cheque) in &sales {
             scope.spawn(move || assert_eq!(settled(|| deliver(api, sale, cheque)), "paid"));
         }
-        // The sweeps are over long before their marks, and an outage lets the payout pass those.
+        // The sweeps are over long before their marks, and an outage outlasts the call for the payout.
         poll(|| {
             let held = it.get("balance");
             Ok(held["spendable"].as_u64().unwrap() + held["pending"].as_u64().unwrap() == 256)
@@ -34,8 +30,6 @@ fn orders_that_old_cheques_have_paid_stay_paid_after_a_whole_payout_and_a_restor
         asked.unwrap();
         it.transfer("payouts", "all", 256);
     });
-    it.sell("later", 100);
-    until_filed(&it);
     it.put_back(true);
     for id in ids {
         assert_eq!(it.get(&format!("orders/{id}"))["status"], "paid", "{id}");
