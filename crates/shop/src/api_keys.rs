@@ -1,17 +1,18 @@
 //! Who may call the API. The books keep only a digest of each key.
 
-use std::path::Path;
+use std::{path::Path, sync::atomic::Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
-use harbormint_protocol::{hash, is_plain_line};
+use harbormint_protocol::{NoteFee, hash, is_plain_line};
 use rusqlite::Connection;
 
 use crate::{
     books::{read, write},
     database::Database,
     error::Error,
-    limits::KEY_NAME_BYTES_MAX,
+    limits::{CODES_MAX, KEY_NAME_BYTES_MAX, REVOCATIONS_MAX},
     revocations,
+    shop::Shop,
 };
 
 /// What a key allows.
@@ -21,6 +22,20 @@ pub enum Role {
     Owner,
     /// Making, reading and cancelling single orders, printed codes, and the latest sales.
     Till,
+}
+
+impl Role {
+    /// Whether its call may cost the shop a mark. A till's must not use up the money on fees, nor keep payouts
+    /// waiting behind a queue without end. Each yes at a mint with a fee counts against its ration.
+    pub(crate) fn may_file(self, shop: &Shop, books: &Connection) -> Result<bool, Error> {
+        Ok(match self {
+            Self::Owner => true,
+            Self::Till if shop.wallet.fee() == NoteFee::default() => {
+                revocations::due(books)?.len() < CODES_MAX
+            }
+            Self::Till => shop.till_marks.fetch_add(1, Relaxed) < u64::from(REVOCATIONS_MAX),
+        })
+    }
 }
 
 /// A shop's keys. Changes count at once, also while the shop is running.

@@ -77,15 +77,18 @@ pub fn list(shop: &Shop, books: &Connection) -> Result<Vec<Code>, Error> {
     select(shop, books, "TRUE ORDER BY rowid", ())
 }
 
-pub fn remove(books: &Connection, id: &str, role: Role) -> Result<(), Error> {
+pub fn remove(shop: &Shop, books: &Connection, id: &str, role: Role) -> Result<(), Error> {
     if write(books, "DELETE FROM codes WHERE id = ?", [id])? > 0 {
         let subject = revocations::of_code(id);
         let sales = "SELECT 1 FROM orders WHERE id > ?1 || '.' AND id < ?1 || '/'";
-        // An image may have any code. A till's key must not be able to spend money on marks for nothing.
-        if role == Role::Owner || books.prepare_cached(sales)?.exists([id])? {
-            revocations::allow(books, &subject, role == Role::Owner)?;
+        if books.prepare_cached(sales)?.exists([id])? {
+            revocations::allow(books, &subject)?;
         }
         revocations::revoke(books, &subject)?;
+        // An image may have any code.
+        if revocations::due_for(books, &subject)?.is_none() && role.may_file(shop, books)? {
+            revocations::make_due(books, &subject)?;
+        }
     }
     Ok(())
 }

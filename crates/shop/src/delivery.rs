@@ -18,7 +18,7 @@ use crate::{
     error::Error,
     limits::{PATIENCE, RETRY_DELAY},
     orders::{self, Status},
-    recall, revocations,
+    recall,
     shop::{Shop, Stage},
 };
 
@@ -106,11 +106,10 @@ async fn learn_keysets(shop: &Shop, request: &PaymentRequest) -> bool {
 async fn settle(shop: Arc<Shop>, delivery: Arc<Delivery>) -> Result<Verdict, Error> {
     let deadline = Instant::now() + PATIENCE;
     if !shop.has_reached(Stage::Asking) {
-        // These books may be a backup from before its order was cancelled, or its code removed.
-        let id = &delivery.request.terms().id;
-        let (is_by_code, subject) = (orders::code_of(id).is_some(), revocations::of_order(id));
-        let is_in_backup = move |books: &Connection| revocations::is_in_backup(books, &subject);
-        if (is_by_code || shop.books.run(is_in_backup).await?)
+        // These books may be from before its order was cancelled, or its code removed.
+        let id = delivery.request.terms().id.clone();
+        let order = shop.with_books(move |shop, books| orders::get(shop, books, &id)).await;
+        if !order.is_ok_and(|it| it.status == Status::Paid)
             && shop.reach(Stage::Asking).await.is_err()
         {
             return Ok(Verdict::Pending);

@@ -14,7 +14,7 @@ use tracing::warn;
 use crate::{
     error::Error,
     limits::{PATIENCE, RETRY_DELAY},
-    revocations::{due, due_for, mark, note_filed},
+    revocations::{due, due_for, mark, note_filed, sharing},
     shop::{Shop, Stage},
 };
 
@@ -78,17 +78,17 @@ pub async fn clear_the_way(shop: &Arc<Shop>) -> Result<RwLockWriteGuard<'_, ()>,
 
 async fn file(shop: &Arc<Shop>, subject: &str) -> Result<(), Error> {
     let (_turn, own) = (shop.cashier.filing.lock().await, subject.to_owned());
-    let Some(text) = shop.books.run(move |books| due_for(books, &own)).await? else {
-        return Ok(());
-    };
+    let due = shop.books.run(move |books| Ok((due_for(books, &own)?, sharing(books, &own)?)));
+    let (Some(text), subjects) = due.await? else { return Ok(()) };
     let marked = mark(&shop.wallet, &shop.network(), subject, &text).await;
     marked
         .and_then(|()| shop.keep_amendments())
         .inspect_err(|error| warn!(%error, subject, "a mark is not in the ledger yet"))?;
-    let subject = subject.to_owned();
     let filed = shop.with_books(move |shop, books| {
-        shop.changes.announce(&subject);
-        note_filed(books, &subject, &text)
+        subjects.iter().try_for_each(|subject| {
+            shop.changes.announce(subject);
+            note_filed(books, subject, &text)
+        })
     });
     filed.await
 }

@@ -8,6 +8,8 @@
 //! An order of any status becomes paid if the ledger shows that a copy of the shop has taken its payment.
 //! Its id fixes the tag of that payment, so the books need not even have the order.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use harbormint_protocol::{Amount, Digest, Payee, PaymentRequest, PaymentTerms, parse_amount};
 use harbormint_wallet::{self as wallet, now_s};
 use rusqlite::{Connection, Params, Row};
@@ -16,6 +18,7 @@ use serde_json::{Value, json};
 use tracing::warn;
 
 use crate::{
+    api_keys::Role,
     books::{new_id, read, write},
     error::Error,
     events,
@@ -204,11 +207,18 @@ pub fn list(
     select(shop, books, &format!("{which} AND number > ? ORDER BY number LIMIT ?"), (after, limit))
 }
 
-pub fn cancel(shop: &Shop, books: &Connection, id: &str) -> Result<Order, Error> {
+pub fn cancel(shop: &Shop, books: &Connection, id: &str, role: Role) -> Result<Order, Error> {
+    let subject = revocations::of_order(id);
     match get(shop, books, id)?.status {
         status @ (Status::Pending | Status::Paid) => return Err(Error::OrderIs(status.name())),
-        Status::Open => revocations::revoke(books, &revocations::of_order(id))?,
-        Status::Expired | Status::Cancelled => {}
+        Status::Open if revocations::is_in_backup(books, &subject)? => {
+            revocations::revoke(books, &subject)?;
+        }
+        // An empty shop could file it only after a sale, which gives an image away by itself.
+        Status::Open if !shop.holds_nothing()? && role.may_file(shop, books)? => {
+            revocations::make_due(books, &revocations::of_cancelled(id))?;
+        }
+        Status::Open | Status::Expired | Status::Cancelled => {}
     }
     write(books, "UPDATE orders SET state = 'cancelled' WHERE id = ?", [id])?;
     shop.changes.announce(id);
@@ -293,6 +303,7 @@ pub fn record_payment(
             let paid_at = sweep.transpose()?.flatten().map_or_else(now_s, |it| it.began_at_s);
             write(books, query, (paid_at, token_id, operation, id))?;
             shop.changes.announce(id);
+            shop.till_marks.store(0, Relaxed);
             let data = json!({ "order": get(shop, books, id)? });
             // Every copy of the shop gives the event one id. Release 0.5 took it from the request.
             let is_fixed = *payee == shop.wallet.order_payee(id);

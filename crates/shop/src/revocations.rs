@@ -2,8 +2,9 @@
 //! a replaced webhook secret.
 //!
 //! Each such *subject* has a list of marks in the ledger, and the last says whether it is revoked. A mark
-//! costs a fee and a request, so an order gets one only if a backup could bring it back.
-//! A backup voids all keys anyway, so a key's mark is never read. It only gives an older image away.
+//! costs a fee and a request, so an order has its own only if a backup could bring it back.
+//! A mark for a key or for other orders is never read. It only gives an older image away, which then voids
+//! all its keys and lets those orders expire.
 //! The sweep of an old wallet's cheque needs a mark too. `filing.rs` files them all.
 
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use harbormint_wallet::{self as wallet, KeyUse, Mark, Network, Route, Wallet};
 use rusqlite::Connection;
 
 use crate::{
-    books::{id_from, read, write},
+    books::{id_from, new_id, read, write},
     error::Error,
     limits::{BATCH_TOKENS_MAX, REVOCATIONS_MAX},
     revocable::LIVE,
@@ -22,9 +23,15 @@ use crate::{
 };
 
 const REVOKED: &str = "revoked";
+const CANCELLED: &str = "cancelled ";
 
 pub fn of_order(id: &str) -> String {
     format!("order {id}")
+}
+
+/// For an order that no backup has.
+pub fn of_cancelled(id: &str) -> String {
+    format!("{CANCELLED}{id}")
 }
 
 pub fn of_code(id: &str) -> String {
@@ -35,34 +42,39 @@ pub fn is_in_backup(books: &Connection, subject: &str) -> Result<bool, Error> {
     Ok(books.prepare_cached("SELECT 1 FROM revocable WHERE subject = ?")?.exists([subject])?)
 }
 
-/// Lets the revocation of `subject` be filed, although no backup has it. Only the owner may do so `again`.
-pub fn allow(books: &Connection, subject: &str, again: bool) -> Result<(), Error> {
+/// Lets the revocation of `subject` be filed, although no backup has it, unless it has been before.
+pub fn allow(books: &Connection, subject: &str) -> Result<(), Error> {
     let query = "INSERT INTO revocable (subject, marks_left) VALUES (?1, ?2)
-        ON CONFLICT DO UPDATE SET marks_left = ?2 WHERE ?3 OR NOT was_revoked";
-    write(books, query, (subject, REVOCATIONS_MAX, again)).map(drop)
+        ON CONFLICT DO UPDATE SET marks_left = ?2 WHERE NOT was_revoked";
+    write(books, query, (subject, REVOCATIONS_MAX)).map(drop)
 }
 
+/// Has its mark filed, if it has any left.
 pub fn revoke(books: &Connection, subject: &str) -> Result<(), Error> {
     let query = "UPDATE revocable SET due = iif(marks_left > 0, 'revoked', NULL),
         marks_left = max(0, marks_left - 1) WHERE subject = ?";
     write(books, query, [subject]).and_then(|_| forget_if_idle(books, subject))
 }
 
+/// Has its mark filed in any case.
+pub fn make_due(books: &Connection, subject: &str) -> Result<(), Error> {
+    let query = "INSERT INTO revocable VALUES (?, 0, 'revoked', 0) ON CONFLICT DO UPDATE SET due = 'revoked'";
+    write(books, query, [subject]).map(drop)
+}
+
 pub fn revoke_key(books: &Connection) -> Result<(), Error> {
-    let subject = format!("key {:032x}", rand::random::<u128>());
-    write(books, "INSERT INTO revocable VALUES (?, 0, 'revoked', 0)", [subject]).map(drop)
+    make_due(books, &format!("key {:032x}", rand::random::<u128>()))
 }
 
 /// Has `text` filed under the key of a secret that it replaces. Neither has a space.
 pub fn revoke_secret(books: &Connection, key: &str, text: &str) -> Result<(), Error> {
-    let subject = format!("secret {key} {text}");
-    write(books, "REPLACE INTO revocable VALUES (?, 0, 'revoked', 0)", [subject]).map(drop)
+    make_due(books, &format!("secret {key} {text}"))
 }
 
 /// Has the sweep of the cheque for `payee` filed, and returns its subject.
 pub fn note_swept(books: &Connection, payee: &Payee) -> Result<String, Error> {
     let subject = format!("swept {payee}");
-    write(books, "REPLACE INTO revocable VALUES (?, 0, 'revoked', 0)", [&subject]).map(|_| subject)
+    make_due(books, &subject).map(|()| subject)
 }
 
 /// For a code, which may have been removed before under the same id.
@@ -88,6 +100,15 @@ pub fn due(books: &Connection) -> Result<Vec<(String, String)>, Error> {
 pub fn due_for(books: &Connection, subject: &str) -> Result<Option<String>, Error> {
     let query = "SELECT due FROM revocable WHERE subject = ? AND due IS NOT NULL";
     Ok(read(books, query, [subject], |row| row.get(0))?.pop())
+}
+
+/// The subjects that one mark can serve together with `subject`. Cancellations share any that is newer than they.
+pub fn sharing(books: &Connection, subject: &str) -> Result<Vec<String>, Error> {
+    if !subject.starts_with(CANCELLED) {
+        return Ok(vec![subject.into()]);
+    }
+    let subjects = due(books)?.into_iter().map(|(subject, _)| subject);
+    Ok(subjects.filter(|it| it.starts_with(CANCELLED)).collect())
 }
 
 pub fn note_filed(books: &Connection, subject: &str, text: &str) -> Result<(), Error> {
@@ -150,6 +171,10 @@ pub async fn mark(
 ) -> Result<(), wallet::Error> {
     if let Some(Ok(payee)) = subject.strip_prefix("swept ").map(str::parse::<Payee>) {
         return wallet.mark_swept(network, &payee).await;
+    }
+    if subject.starts_with(CANCELLED) {
+        // Its order may have been cancelled before, by books that are lost. Only a new mark will do.
+        return wallet.mark_once(network, &new_id("cancelled"), text).await;
     }
     let secret = subject.strip_prefix("secret ").and_then(|it| it.split_once(' '));
     let (key, mark) = match secret {

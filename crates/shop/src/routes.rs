@@ -223,8 +223,11 @@ async fn cancel_order(
     Path(id): Path<String>,
 ) -> Answer<Order> {
     shown_to(role, recall::order(&shop, &id).await?)?;
-    let order = shop.with_books(move |shop, books| orders::cancel(shop, books, &id)).await?;
-    filing::until_filed(&shop, revocations::of_order(&order.id)).await.map(|()| Json(order))
+    let order = shop.with_books(move |shop, books| orders::cancel(shop, books, &id, role)).await?;
+    for subject_of in [revocations::of_order, revocations::of_cancelled] {
+        filing::until_filed(&shop, subject_of(&order.id)).await?;
+    }
+    Ok(Json(order))
 }
 
 async fn qr_code(
@@ -265,7 +268,7 @@ async fn remove_code(
     Path(id): Path<String>,
 ) -> Answer {
     let subject = revocations::of_code(&id);
-    shop.books.run(move |books| codes::remove(books, &id, role)).await?;
+    shop.with_books(move |shop, books| codes::remove(shop, books, &id, role)).await?;
     filing::until_filed(&shop, subject).await.map(|()| Json(json!({})))
 }
 

@@ -100,6 +100,7 @@ async fn run(
         new_transfer: Notify::new(),
         new_event: Notify::new(),
         new_revocation: Notify::new(),
+        till_marks: 0.into(),
         metrics: Metrics::new(),
     });
     let (open, pending) = database.transact(|books| {

@@ -3,7 +3,7 @@
 use std::{
     hash::{BuildHasher, RandomState},
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU64},
 };
 
 use harbormint_protocol::{Amount, Digest, Payee, PaymentRequest, PaymentTerms};
@@ -46,6 +46,8 @@ pub struct Shop {
     pub new_transfer: Notify,
     pub new_event: Notify,
     pub new_revocation: Notify,
+    /// How many marks the calls of tills have asked for since the last sale.
+    pub till_marks: AtomicU64,
     pub metrics: Metrics,
 }
 

@@ -195,17 +195,101 @@ fn go_back_unnoticed(
     "none".into()
 }
 
+fn till(it: &Business) -> ShopApi {
+    let mut till = it.shop.api.clone();
+    till.key = it.shop.command(&format!("key add {} --till", it.shop.api.key)).unwrap();
+    till
+}
+
+fn cancel(api: &ShopApi, id: &str) {
+    let answer = api.post(&format!("/v1/orders/{id}/cancel"), None, &json!({})).unwrap();
+    assert_eq!(answer["status"], "cancelled");
+}
+
 #[test]
 fn an_order_that_no_backup_has_stays_cancelled_on_an_image() {
+    for (fee, by_till) in [(1, false), (1, true), (0, true)] {
+        let mut it = Business::open(fee);
+        it.sell("A", 1000);
+        let id = go_back_unnoticed(
+            &mut it,
+            |it, id| _ = order(&it.shop.api, id, 100),
+            |it, id| {
+                cancel(&if by_till { till(it) } else { it.shop.api.clone() }, id);
+                until_filed(it);
+            },
+        );
+        assert_eq!(id, "none", "it is open again");
+        assert_eq!(it.get("orders/B4")["status"], "expired");
+    }
+}
+
+#[test]
+fn a_code_that_a_till_has_removed_before_any_sale_stays_removed_on_an_image() {
+    let mut it = Business::open(1);
+    it.sell("A", 1000);
+    let code = make_code(&it, "removed");
+    go_back(&mut it, |it| {
+        till(it).post(&format!("/v1/codes/{code}/remove"), None, &json!({})).unwrap();
+        until_filed(it);
+    });
+    start_image(&mut it);
+    assert_eq!(it.get("codes")["data"], json!([]));
+}
+
+#[test]
+fn an_image_takes_down_no_payment_before_it_has_heard_the_mint() {
     let mut it = Business::open(0);
     it.sell("A", 100);
-    let id = go_back_unnoticed(
-        &mut it,
-        |it, id| _ = order(&it.shop.api, id, 100),
-        |it, id| _ = it.post(&format!("orders/{id}/cancel"), "any", &json!({})),
-    );
-    let status = it.get(&format!("orders/{id}"))["status"].take();
-    fails(1101, "open", || assert!(status != "open", "it is open"));
+    let (sale, token) = (order(&it.shop.api, "B", 100), it.payer.token("send 100"));
+    go_back(&mut it, |it| {
+        cancel(&it.shop.api, "B");
+        it.sell("C", 100);
+    });
+    it.stop_mint();
+    it.shop.restart().unwrap();
+    assert_eq!(deliver(&it.shop.api, &sale, &token).unwrap(), "pending");
+    it.resume_mint();
+    assert_eq!(settled(|| deliver(&it.shop.api, &sale, &token)), "late");
+}
+
+/// The marks in the history of the shop, which is then stopped.
+fn marks(it: &mut Business) -> usize {
+    until_filed(it);
+    it.shop.kill();
+    let wallet = Wallet::open(&it.shop.folder.join("wallet")).unwrap();
+    (1..=wallet.last_number().unwrap()).filter_map(|number| wallet.label(number).unwrap()).count()
+}
+
+#[test]
+fn cancellations_that_wait_together_share_a_mark() {
+    let mut it = Business::open(1);
+    it.sell("A", 1000);
+    let (api, ids) = (&it.shop.api.clone(), Vec::from_iter((0..16).map(|at| format!("B{at}"))));
+    ids.iter().for_each(|id| _ = order(api, id, 100));
+    it.stop_mint();
+    thread::scope(|scope| {
+        ids.iter().for_each(|id| _ = scope.spawn(|| cancel(api, id)));
+        poll(|| Ok(it.get("orders?status=cancelled")["data"][15].is_object())).unwrap();
+        it.resume_mint();
+    });
+    let marks = marks(&mut it);
+    assert!((1..=2).contains(&marks), "{marks}");
+}
+
+#[test]
+fn a_till_costs_four_marks_at_most_between_two_sales() {
+    let mut it = Business::open(1);
+    let till = till(&it);
+    for sale in ["A", "B"] {
+        it.sell(sale, 1000);
+        for id in (0..6).map(|at| format!("{sale}{at}")) {
+            order(&till, &id, 100);
+            cancel(&till, &id);
+            until_filed(&it);
+        }
+    }
+    assert_eq!(marks(&mut it), 8);
 }
 
 /// A shop that has had notes, and has paid them all out.
@@ -215,6 +299,16 @@ fn emptied() -> Business {
     it.assert_statement_adds_up();
     assert_eq!(it.transfer("payouts", "all", 100), "done");
     it
+}
+
+#[test]
+fn an_order_that_was_cancelled_after_a_whole_payout_stays_cancelled_on_an_image() {
+    let id = go_back_unnoticed(
+        &mut emptied(),
+        |it, id| _ = order(&it.shop.api, id, 100),
+        |it, id| cancel(&it.shop.api, id),
+    );
+    fails(1101, "open", || assert!(id == "none", "it is open"));
 }
 
 #[test]
