@@ -25,12 +25,13 @@ use crate::{
     shop::{Asked, Paid, Questions, Shop, Stage, insist},
 };
 
-/// Finds out whether the folder is an old image, finishes a restore of the wallet, and then records which of the `open` orders are paid.
-pub async fn catch_up(shop: &Arc<Shop>, open: Vec<PaymentRequest>) -> Result<(), Error> {
+/// Finishes a restore of the wallet, which it begins if the folder is an old image. Returns whether it is.
+pub async fn restore(shop: &Arc<Shop>) -> Result<bool, Error> {
     let has_missed_restore =
         shop.with_books(|shop, books| has_missed_restore(&shop.wallet, books)).await?;
     let ask = || async { is_image(&shop.wallet, &shop.network(), has_missed_restore).await };
-    if insist("the shop is waiting for the mint", ask).await {
+    let is_image = insist("the shop is waiting for the mint", ask).await;
+    if is_image {
         warn!(
             "this folder is an old image of a shop that has gone on. Its API keys are void, and its \
              wallet is now restored. See \"Backups\" in docs/shop.md"
@@ -40,6 +41,11 @@ pub async fn catch_up(shop: &Arc<Shop>, open: Vec<PaymentRequest>) -> Result<(),
         shop.wallet.begin_restore()?;
     }
     insist("the wallet's restore is waiting", || finish_restore(shop)).await;
+    Ok(is_image)
+}
+
+/// Reads the revocations of later books, and then records which of the `open` orders are paid.
+pub async fn catch_up(shop: &Arc<Shop>, open: Vec<PaymentRequest>) -> Result<(), Error> {
     tokio::try_join!(revocations::recall(shop), secrets::recall(shop))?;
     shop.stage.send_replace(Stage::Asking);
     for requests in open.chunks(BATCH_TOKENS_MAX) {

@@ -111,7 +111,16 @@ async fn run(
 
     let (mut tasks, starter) = (JoinSet::new(), shop.clone());
     let start = async move {
-        tokio::try_join!(recall::catch_up(&starter, open), cashier::take_up(&starter, pending))?;
+        let catch_up = async {
+            // If this fails, each order's next refund asks again.
+            if recall::restore(&starter).await?
+                && let Err(error) = transfers::recall_returns(&starter, None).await
+            {
+                tracing::warn!(%error, "cannot learn which refunds were taken back");
+            }
+            recall::catch_up(&starter, open).await
+        };
+        tokio::try_join!(catch_up, cashier::take_up(&starter, pending))?;
         future::pending().await
     };
     tasks.spawn_on(start, for_wallet);

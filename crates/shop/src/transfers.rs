@@ -117,7 +117,7 @@ async fn past_of(shop: &Arc<Shop>, id: &str, order: Option<&str>) -> Result<Opti
     recall::order_to_refund(shop, order).await?;
     let (asker, ids, order) = (shop.clone(), [id.to_owned()], order.to_owned());
     let asked = shop.cashier.threads.spawn(timeout(PATIENCE, async move {
-        recall_returns(&asker, &order).await?;
+        recall_returns(&asker, Some(&order)).await?;
         let network = asker.network();
         let list = || Listed::read(&asker, &order);
         let (mut uses, mut refunds) =
@@ -260,36 +260,35 @@ pub fn end(shop: &Shop, books: &Connection, id: &str, outcome: Outcome) -> Resul
 
 /// Ends those refunds of `order`, or of any, whose tokens the owner has taken back while the shop was stopped.
 ///
-/// Returns the ids of those that the wallet has no word of, since it was restored from its words.
+/// Returns the others, which a later or a lost wallet may have taken back.
 pub fn note_returns(
     shop: &Shop,
     books: &Connection,
     order: Option<&str>,
-) -> Result<Vec<String>, Error> {
+) -> Result<Vec<Label>, Error> {
     let query = format!(
-        "SELECT id FROM transfers WHERE order_id {} ? AND status = 'done' AND paid = amount
-            AND recipient IS NULL",
+        "SELECT id, order_id FROM transfers WHERE order_id {} ? AND status = 'done'
+            AND paid = amount AND recipient IS NULL",
         if order.is_some() { "=" } else { "IS NOT" }
     );
-    let mut unknown = Vec::new();
-    for id in read(books, &query, [order], |row| row.get::<_, String>(0))? {
-        match shop.wallet.last_under(&id)? {
-            Some(it) if it.is_taken_back() => end(shop, books, &id, Outcome::Done(it, None))?,
-            Some(_) => {}
-            None => unknown.push(id),
+    let mut others = Vec::new();
+    for row in read(books, &query, [order], |row| row.try_into())? {
+        let (key, order): (String, String) = row;
+        match shop.wallet.last_under(&key)? {
+            Some(it) if it.is_taken_back() => end(shop, books, &key, Outcome::Done(it, None))?,
+            _ => others.push(Label { key, memo: refund_memo(&order) }),
         }
     }
-    Ok(unknown)
+    Ok(others)
 }
 
-/// The same for one order, with what the ledger says of the others.
-async fn recall_returns(shop: &Arc<Shop>, order: &str) -> Result<(), Error> {
+/// The same, with what the ledger says of the others.
+pub async fn recall_returns(shop: &Arc<Shop>, order: Option<&str>) -> Result<(), Error> {
     let note = || {
-        let order = order.to_owned();
-        shop.with_books(move |shop, books| note_returns(shop, books, Some(&order)))
+        let order = order.map(str::to_owned);
+        shop.with_books(move |shop, books| note_returns(shop, books, order.as_deref()))
     };
-    let unknown = note().await?.into_iter();
-    let labels = Vec::from_iter(unknown.map(|key| Label { key, memo: refund_memo(order) }));
+    let labels = note().await?;
     if !labels.is_empty() {
         shop.wallet.recall_payments(&shop.network(), &Vec::from_iter(&labels)).await?;
         note().await?;

@@ -53,8 +53,8 @@ fn an_image_learns_that_a_refund_was_taken_back() {
     assert_eq!(it.transfer("payouts", "mine", 100), 751);
     it.shop.api.key = it.shop.command("key add owner").unwrap();
     poll(|| Ok(it.get("balance")["spendable"] == 5000)).unwrap();
-    let again = refund(&it, "two");
-    harbormint_known_bug::fails(1102, "it cannot be refunded", || {
-        assert!(again["status"] == "done", "it cannot be refunded: {again}");
-    });
+    poll(|| Ok(refund(&it, "one")["status"] == "taken_back")).unwrap();
+    assert_eq!(refund(&it, "two")["status"], "done");
+    assert_eq!(refund(&it, "three")["error"]["code"], 755);
+    it.assert_statement_adds_up();
 }
