@@ -1,6 +1,6 @@
 # Bug 1101: after a restore, a cancelled order takes money, and a removed code sells
 
-**Partly mended:** for backups, and for images that the shop notices. A separate test of the shop found it. The order is paid once and the shop has the money, but its program may have released the goods.
+**Partly mended:** but for a shop that holds no note, and for a till beyond its ration. A separate test of the shop found it. The order is paid once and the shop has the money, but its program may have released the goods.
 
 **The cause.** Only the books knew of a cancellation or a removal.
 
@@ -9,7 +9,7 @@
 | option | why not |
 |---|---|
 | Cancelling every open order at a restore | It refuses customers who are about to pay. |
-| A mark for every cancellation | Each would cost a fee and a round of the mint, and a till's key could spend the shop's money that way. |
+| A mark of its own for every cancellation | Each would cost a fee and a round of the mint, and a till's key could spend the shop's money that way. |
 
 A separate test of this fix found four faults, which are mended. `lab/blackbox/test_revocations.py` shows the first two, and the others have no test.
 
@@ -23,13 +23,16 @@ A separate test of this fix found four faults, which are mended. `lab/blackbox/t
 **Images.** An image may have orders and codes that no backup had.
 
 - When the shop notices an image or a copy of its folder, such orders expire, unless the ledger has their payments. A customer who was about to pay is refused, and keeps the money. The test is `an_image_takes_no_payment_for_an_order_that_may_have_been_cancelled`.
-- A code's removal is now also filed if the code has sold, or the owner's key removes it. Each start asks about all codes, and a code's payment waits for that. The test is `a_removed_code_that_no_backup_has_stays_removed_on_an_image`.
+- A code's removal is filed whether a backup has it or not. Each start asks about all codes. The tests are `a_removed_code_that_no_backup_has_stays_removed_on_an_image` and `a_code_that_a_till_has_removed_before_any_sale_stays_removed_on_an_image`.
+- The cancellation of an order that no backup has files a mark that nobody reads. It takes the wallet's next tag, and so gives any older image away. All cancellations that were due when it began share it. The tests are `an_order_that_no_backup_has_stays_cancelled_on_an_image` and `cancellations_that_wait_together_share_a_mark`.
+- No payment is written down before the start has asked the ledger: `an_image_takes_down_no_payment_before_it_has_heard_the_mint`.
 
-**What is open.** If nothing has reached the ledger since an image, the shop takes it for a folder that was only stopped, and an order that was cancelled since is open again. It is paid at most once, and the shop's program hears of it. An order lives 15 minutes by default. `an_order_that_no_backup_has_stays_cancelled_on_an_image` is expected to fail.
+**What that costs.** Each cancellation waits for a change, or for 10 s if the mint is down, and the shop pays its fee. A payment that comes while a restarted shop has not reached its mint must be delivered again, and its order may expire meanwhile. The payer then keeps the money. No format changes.
 
-No mark is filed either if a payout has emptied the shop, if a till's key removes a code that has never sold and that no backup has, or after that key's fourth removal of a code since the last backup. An image also takes down a payment for an open order while it waits for the mint.
+A till's key must not use the money up on fees. So at a mint with a fee it gets four such marks between two sales (`a_till_costs_four_marks_at_most_between_two_sales`). The count is in memory, since a till cannot restart the shop, and the books' `marks_left` counts for one code only. With no fee, its marks are filed unless 1,000 are waiting.
 
-[A separate review](../review-of-the-tilt-and-the-limits.md) found that these are choices. Its cure, which has not been tried, is to let waiting cancellations share one mark, to ration a till's, and to hold deliveries until the start's check has ended.
+**What is open.** No mark is filed if a payout has emptied the shop, [as in bug 1098](bug-1098-shop-answers-from-an-old-image.md#what-is-open), or beyond a till's ration. If nothing else has reached the ledger since an image, that order is open again. It is paid at most once, the shop's program hears of it, and it lives 15 minutes by default.
+`an_order_that_was_cancelled_after_a_whole_payout_stays_cancelled_on_an_image` is expected to fail. Refusing the till's fifth cancellation would end the second case, but would leave that order open for certain.
 
 **The limit.** A shop that has never held a note, or whose mint is down, can file nothing. `a_cancelled_order_that_an_unnoticed_image_opens_again_is_paid_once_and_announced` asserts what it then does.
 

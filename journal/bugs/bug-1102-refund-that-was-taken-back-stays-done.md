@@ -1,6 +1,6 @@
 # Bug 1102: a refund that the owner has taken back stays `done`
 
-**Mended, but on a disk image.** A separate test of the shop found it. After `take-back` of a refund that nobody has claimed, the API still showed its dead token, and a new refund of that order got error 755.
+**Mended.** A separate test of the shop found it. After `take-back` of a refund that nobody has claimed, the API still showed its dead token, and a new refund of that order got error 755.
 
 **The cause.** The books wrote a transfer's ending once, and nothing held them against the wallet afterwards.
 
@@ -15,4 +15,4 @@ The test is `an_order_whose_refund_was_taken_back_can_be_refunded_again_and_only
 A separate test of that fix found two gaps.
 
 - A refund that was taken back in part stayed `pending` after a restore, since the shop took that outcome for unfinished. That is mended: `a_refund_that_was_taken_back_in_part_ends_after_a_restore`.
-- An image that has the refund as unclaimed never reads its return tag, so it reads `done` until `wallet check --all` at a stopped shop. That is open, and `an_image_learns_that_a_refund_was_taken_back` is expected to fail.
+- An image that had the refund as unclaimed never read its return tag, so it read `done`. The shop now reads the return tags of all its refunds by token when it notices an image, and those of an order before each new refund of it. That is one more read, which names no note. The test is `an_image_learns_that_a_refund_was_taken_back`.
