@@ -51,20 +51,22 @@ Each such cheque costs the shop one change and one more round of the mint. The m
 |---|---|
 | Refusing such cheques | Wallets of 0.5 could pay no shop. |
 | Filing the mark after the answer | A restore could then undo an order that had been called paid. |
-| Filing the root as a mark before the cashing | Anybody could spend the shop's fees with spent cheques, and an empty shop has no note for it. |
+
+### Filing its root first
+
+That left two cases. A shop that was lost between cashing and sweeping such a cheque needed its payer. And an order of release 0.5 counts as paid by its record alone, so it read `paid` without its money.
+
+Now a shop that holds a note files the cheque's root as a mark before it cashes it (`crates/wallet/src/operations/roots.rs`). Whoever finds the record tries the roots under its tag, and goes on as with any other cheque. That mark takes the place of the sweep's, which is left for a shop that could not file it.
+Anybody can deliver a cheque, so one that is spent or is for old keys gets no mark, and after four marks in vain none does until the next sale.
+
+It costs as many marks as before, and one more read. But such cheques are now also cashed one at a time, so they seldom share a sweep and its fee. The mark is paid before its sale comes in, so at a mint with a fee, a payout of the whole balance in that moment fails with error 712.
+
+The tests are `an_old_cheque_that_a_lost_shop_has_only_cashed_is_swept_without_its_payer`, for a new order and for one of 0.5, and `an_old_cheque_costs_one_mark_and_a_spent_one_none`.
 
 ## What is open
 
-[A separate review](../review-of-the-tilt-and-the-limits.md) found that three cases are no limits. None of their cures has been tried.
-
-| Case | Cure |
-|---|---|
-| A printed code's order has a random id. If the shop is lost between its cashing and its sweep, nothing in the backup or the words leads to its tag. | Derive the id from a counter. |
-| So lost, a shop that held a note cannot sweep a cheque of 0.5. | File its root before the cashing. |
-| An order that release 0.5 has made counts as paid by its record alone, also if this release has cashed it and not swept it. | A mark at the upgrade would date later cashings. |
-
-In the first two the shop has never called the order `paid`, and the payer's next delivery brings the money.
-`a_printed_codes_cheque_that_a_lost_shop_has_only_cashed_is_swept_without_its_payer` shows the first, and is expected to fail. The others have no such test.
+A printed code's order has a random id. If the shop is lost between its cashing and its sweep, nothing in the backup or the words leads to its tag. The shop has never called that order `paid`, and the payer's next delivery brings the money.
+`a_printed_codes_cheque_that_a_lost_shop_has_only_cashed_is_swept_without_its_payer` is expected to fail.
 
 ## The limits
 

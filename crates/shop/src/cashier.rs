@@ -1,6 +1,6 @@
 //! Taking payments: each is cashed by itself, and those that are ready are swept together.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use harbormint_wallet::{self as wallet, ShopRefusal};
 use tokio::{
@@ -14,7 +14,10 @@ use crate::{
     delivery::Delivery,
     error::Error,
     filing,
-    limits::{BATCH_SPACING, BATCH_TOKENS_MAX, BATCHES_AT_ONCE_MAX, MINT_TIMEOUT, UPKEEP_INTERVAL},
+    limits::{
+        BATCH_SPACING, BATCH_TOKENS_MAX, BATCHES_AT_ONCE_MAX, MINT_TIMEOUT, REVOCATIONS_MAX,
+        UPKEEP_INTERVAL,
+    },
     orders, recall, revocations,
     shop::{Paid, Queue, Shop, Stage, insist},
 };
@@ -40,17 +43,20 @@ impl Shop {
 }
 
 async fn take(shop: &Arc<Shop>, delivery: Arc<Delivery>) -> Result<Option<ShopRefusal>, Error> {
-    let (payee, needs_mark) = (delivery.request.terms().payee, delivery.tender.hides_root());
+    let (payee, mut needs_mark) = (delivery.request.terms().payee, delivery.tender.hides_root());
     // The shop may have stopped between a sweep and its mark.
     let mut unmarked = None;
     if needs_mark && shop.wallet.sweep_of(&payee)?.is_some() {
         unmarked = Some(shop.cashier.unmarked.read().await);
     }
     shop.wait_for(Stage::Asking).await;
+    let has_root = needs_mark && unmarked.is_none() && mark_root(shop, &delivery).await?;
+    needs_mark &= !has_root;
     let turn = shop.cashier.cashings.acquire().await;
     let cash = || async { shop.wallet.cash(&shop.network(), &delivery.tender).await };
     let cashed = insist(WAITING, cash).await;
     drop(turn);
+    shop.vain_marks.fetch_add((has_root && cashed.is_err()).into(), Relaxed);
     let (payment, refusal) = match cashed {
         Ok(takings) => {
             if needs_mark && unmarked.is_none() {
@@ -78,6 +84,20 @@ async fn take(shop: &Arc<Shop>, delivery: Arc<Delivery>) -> Result<Option<ShopRe
         payment.map_or(Ok(()), |it| orders::record_payment(shop, books, &delivery.request, it))
     });
     recorded.await.map(|()| refusal)
+}
+
+/// Whether the ledger now has the root that this cheque hides. Anybody can deliver cheques that the mint
+/// refuses, so after a few of those no root is filed until the next sale.
+async fn mark_root(shop: &Shop, delivery: &Delivery) -> Result<bool, Error> {
+    if shop.holds_nothing()? {
+        return Ok(false);
+    }
+    let _turn = shop.cashier.marking.lock().await;
+    if shop.vain_marks.load(Relaxed) >= u64::from(REVOCATIONS_MAX) {
+        return Ok(false);
+    }
+    let marked = shop.wallet.mark_root(&shop.network(), &delivery.tender).await;
+    Ok(marked.inspect_err(|error| warn!(%error, "a cheque's root is not filed")).unwrap_or(false))
 }
 
 /// A payment is swept at once while the shop is quiet. Once it is busy, those that wait share a request.

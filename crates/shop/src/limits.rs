@@ -63,8 +63,8 @@ pub const PAGE_ROWS_MAX: u32 = 1_000;
 /// Printed codes that are in use.
 pub const CODES_MAX: usize = 1_000;
 
-/// How many marks tills may cause between two sales, and for each code that has sold or that a backup has,
-/// between two backups. A till's key could otherwise spend the shop's money on fees.
+/// How many marks tills may cause between two sales, and so may refused cheques. A code that has sold or that
+/// a backup has gets as many more between two backups. Others could otherwise spend the shop's money on fees.
 pub const REVOCATIONS_MAX: u32 = 4;
 
 /// How far back a till's key sees an order: through yesterday in any zone, however long the clocks have made it.

@@ -304,6 +304,7 @@ pub fn record_payment(
             write(books, query, (paid_at, token_id, operation, id))?;
             shop.changes.announce(id);
             shop.till_marks.store(0, Relaxed);
+            shop.vain_marks.store(0, Relaxed);
             let data = json!({ "order": get(shop, books, id)? });
             // Every copy of the shop gives the event one id. Release 0.5 took it from the request.
             let is_fixed = *payee == shop.wallet.order_payee(id);

@@ -101,6 +101,7 @@ async fn run(
         new_event: Notify::new(),
         new_revocation: Notify::new(),
         till_marks: 0.into(),
+        vain_marks: 0.into(),
         metrics: Metrics::new(),
     });
     let (open, pending) = database.transact(|books| {

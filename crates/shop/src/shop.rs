@@ -48,6 +48,8 @@ pub struct Shop {
     pub new_revocation: Notify,
     /// How many marks the calls of tills have asked for since the last sale.
     pub till_marks: AtomicU64,
+    /// How many cheques the mint has refused since then, after their roots were filed.
+    pub vain_marks: AtomicU64,
     pub metrics: Metrics,
 }
 
@@ -104,7 +106,7 @@ impl Ways {
 pub struct Cashier {
     pub threads: Handle,
     pub cashings: Semaphore,
-    /// Held while the sweep of an old wallet's cheque is filed. Those who wait keep their order.
+    /// Held while the root or the sweep of an old wallet's cheque is filed. Those who wait keep their order.
     pub marking: Mutex<()>,
     /// Held while any mark that is due is filed.
     pub filing: Mutex<()>,

@@ -63,6 +63,13 @@ impl Tender {
         self.hides_root
     }
 
+    pub(crate) fn cheque(&self) -> Option<&Cheque> {
+        match &self.form {
+            Form::Cheque(cheque, _) => Some(cheque),
+            Form::Token(_) => None,
+        }
+    }
+
     /// What the shop signs for.
     pub fn token_id(&self) -> Digest {
         self.token_id

@@ -38,6 +38,7 @@ pub(crate) mod requests;
 pub(crate) mod restore;
 pub(crate) mod resume;
 pub(crate) mod returns;
+mod roots;
 pub(crate) mod rotation;
 pub(crate) mod sales;
 pub(crate) mod search;

@@ -31,7 +31,7 @@ pub struct Sale {
 enum Origin {
     /// A token, which the shop has reissued.
     Claim,
-    /// A cheque. One from release 0.5 does not tell its root.
+    /// A cheque. One from release 0.5 does not tell its root, but a mark may.
     Cheque(Option<Root>),
 }
 
@@ -113,8 +113,11 @@ impl Wallet {
             };
             return Ok(Filed { payee, past, origin: Origin::Claim, amount });
         }
-        let root = memo.and_then(|it| self.root_in(&payee, it));
         let past = Past::payment(payee, payee.tag(), record);
+        let root = match memo.and_then(|it| self.root_in(&payee, it)) {
+            None => self.marked_root(network, payee, &past).await?,
+            root => root,
+        };
         Ok(Filed { payee, amount: Some(past.amount()?), past, origin: Origin::Cheque(root) })
     }
 

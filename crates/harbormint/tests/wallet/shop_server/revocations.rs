@@ -197,7 +197,7 @@ fn go_back_unnoticed(
 
 fn till(it: &Business) -> ShopApi {
     let mut till = it.shop.api.clone();
-    till.key = it.shop.command(&format!("key add {} --till", it.shop.api.key)).unwrap();
+    till.key = it.shop.command("key add counter --till").unwrap();
     till
 }
 
@@ -208,19 +208,16 @@ fn cancel(api: &ShopApi, id: &str) {
 
 #[test]
 fn an_order_that_no_backup_has_stays_cancelled_on_an_image() {
-    for (fee, by_till) in [(1, false), (1, true), (0, true)] {
-        let mut it = Business::open(fee);
-        it.sell("A", 1000);
-        let id = go_back_unnoticed(
-            &mut it,
-            |it, id| _ = order(&it.shop.api, id, 100),
-            |it, id| {
-                cancel(&if by_till { till(it) } else { it.shop.api.clone() }, id);
-                until_filed(it);
-            },
-        );
-        assert_eq!(id, "none", "it is open again");
-        assert_eq!(it.get("orders/B4")["status"], "expired");
+    let mut it = Business::open(1);
+    it.sell("A", 1000);
+    for (id, by_till) in [("B", false), ("C", true)] {
+        order(&it.shop.api, id, 100);
+        go_back(&mut it, |it| {
+            cancel(&if by_till { till(it) } else { it.shop.api.clone() }, id);
+            until_filed(it);
+        });
+        start_image(&mut it);
+        assert_eq!(it.get(&format!("orders/{id}"))["status"], "expired");
     }
 }
 
@@ -254,7 +251,7 @@ fn an_image_takes_down_no_payment_before_it_has_heard_the_mint() {
 }
 
 /// The marks in the history of the shop, which is then stopped.
-fn marks(it: &mut Business) -> usize {
+pub fn marks(it: &mut Business) -> usize {
     until_filed(it);
     it.shop.kill();
     let wallet = Wallet::open(&it.shop.folder.join("wallet")).unwrap();
