@@ -113,10 +113,9 @@ async fn run(
     let (mut tasks, starter) = (JoinSet::new(), shop.clone());
     let start = async move {
         let catch_up = async {
+            let is_image = recall::restore(&starter).await?;
             // If this fails, each order's next refund asks again.
-            if recall::restore(&starter).await?
-                && let Err(error) = transfers::recall_returns(&starter, None).await
-            {
+            if let Err(error) = transfers::recall_returns(&starter, None, is_image).await {
                 tracing::warn!(%error, "cannot learn which refunds were taken back");
             }
             recall::catch_up(&starter, open).await

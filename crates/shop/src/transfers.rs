@@ -117,7 +117,7 @@ async fn past_of(shop: &Arc<Shop>, id: &str, order: Option<&str>) -> Result<Opti
     recall::order_to_refund(shop, order).await?;
     let (asker, ids, order) = (shop.clone(), [id.to_owned()], order.to_owned());
     let asked = shop.cashier.threads.spawn(timeout(PATIENCE, async move {
-        recall_returns(&asker, Some(&order)).await?;
+        recall_returns(&asker, Some(&order), true).await?;
         let network = asker.network();
         let list = || Listed::read(&asker, &order);
         let (mut uses, mut refunds) =
@@ -260,12 +260,12 @@ pub fn end(shop: &Shop, books: &Connection, id: &str, outcome: Outcome) -> Resul
 
 /// Ends those refunds of `order`, or of any, whose tokens the owner has taken back while the shop was stopped.
 ///
-/// Returns the others, which a later or a lost wallet may have taken back.
+/// Returns the others, each with whether the wallet has word of it. One that was restored from its words has none.
 pub fn note_returns(
     shop: &Shop,
     books: &Connection,
     order: Option<&str>,
-) -> Result<Vec<Label>, Error> {
+) -> Result<Vec<(Label, bool)>, Error> {
     let query = format!(
         "SELECT id, order_id FROM transfers WHERE order_id {} ? AND status = 'done'
             AND paid = amount AND recipient IS NULL",
@@ -276,21 +276,23 @@ pub fn note_returns(
         let (key, order): (String, String) = row;
         match shop.wallet.last_under(&key)? {
             Some(it) if it.is_taken_back() => end(shop, books, &key, Outcome::Done(it, None))?,
-            _ => others.push(Label { key, memo: refund_memo(&order) }),
+            known => others.push((Label { key, memo: refund_memo(&order) }, known.is_some())),
         }
     }
     Ok(others)
 }
 
-/// The same, with what the ledger says of the others.
-pub async fn recall_returns(shop: &Arc<Shop>, order: Option<&str>) -> Result<(), Error> {
+/// The same, with what the ledger says of those that the wallet has no word of, or of `all` the others.
+pub async fn recall_returns(shop: &Arc<Shop>, order: Option<&str>, all: bool) -> Result<(), Error> {
     let note = || {
         let order = order.map(str::to_owned);
         shop.with_books(move |shop, books| note_returns(shop, books, order.as_deref()))
     };
-    let labels = note().await?;
+    let others = note().await?;
+    let labels =
+        Vec::from_iter(others.iter().filter(|(_, is_known)| all || !is_known).map(|it| &it.0));
     if !labels.is_empty() {
-        shop.wallet.recall_payments(&shop.network(), &Vec::from_iter(&labels)).await?;
+        shop.wallet.recall_payments(&shop.network(), &labels).await?;
         note().await?;
     }
     Ok(())

@@ -109,7 +109,7 @@ async fn until_in_the_way(
 /// Follows the mint, notices a restore elsewhere, finishes what is pending, and merges notes so that a
 /// payout finds few.
 pub async fn keep_up(shop: Arc<Shop>) -> Result<(), Error> {
-    let wallet = &shop.wallet;
+    let (wallet, mut has_noted_returns) = (&shop.wallet, false);
     loop {
         let round = async {
             shop.network().follow_amendments(MINT_TIMEOUT).await;
@@ -124,6 +124,12 @@ pub async fn keep_up(shop: Arc<Shop>) -> Result<(), Error> {
             }
             let _ = shop.with_books(recall::note_restore_elsewhere).await;
             wallet.resume_incoming(network).await?;
+            if !has_noted_returns {
+                // That may have finished a take-back which a command has left.
+                let noted =
+                    shop.with_books(|shop, books| transfers::note_returns(shop, books, None));
+                has_noted_returns = noted.await.is_ok();
+            }
             // These may wait for the reserve, which says nothing about the mint. No refund is paid
             // meanwhile, so they are left for later while a transfer is waiting for it.
             let pending = shop.books.run(transfers::pending).await.unwrap_or_default();

@@ -117,7 +117,7 @@ fn an_old_cheque_that_a_lost_shop_has_only_cashed_is_swept_without_its_payer() {
 
 #[test]
 fn an_old_cheque_costs_one_mark_and_a_spent_one_none() {
-    let mut it = Business::open(1);
+    let mut it = Business::open(0);
     it.sell("A", 1000);
     let (sale, spent) = (order(&it.shop.api, "B", 64), it.payer.token("send 64"));
     it.payer.succeeds(&format!("receive {spent}"));

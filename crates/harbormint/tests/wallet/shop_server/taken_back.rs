@@ -58,3 +58,30 @@ fn an_image_learns_that_a_refund_was_taken_back() {
     assert_eq!(refund(&it, "three")["error"]["code"], 755);
     it.assert_statement_adds_up();
 }
+
+#[test]
+fn a_take_back_that_the_shop_has_finished_ends_its_refund() {
+    let mut it = Business::open(0);
+    it.sell("A", 5000);
+    let made = refund(&it, "one");
+    it.shop.kill();
+    it.stop_mint();
+    let command = format!("take-back {} --timeout 1", made["operation"]);
+    Member(it.shop.folder.join("wallet")).command(&command).output().unwrap();
+    it.resume_mint();
+    it.shop.restart().unwrap();
+    poll(|| Ok(it.get("balance")["spendable"] == 5000)).unwrap();
+    poll(|| Ok(refund(&it, "one")["status"] == "taken_back")).unwrap();
+}
+
+#[test]
+fn a_start_after_a_restore_from_the_words_finds_a_refund_that_was_taken_back() {
+    let mut it = Business::open(0);
+    it.sell("A", 5000);
+    let made = refund(&it, "one");
+    it.back_up();
+    take_back(&mut it, &made);
+    it.put_back(true);
+    assert_eq!(refund(&it, "one")["status"], "taken_back");
+    it.assert_statement_adds_up();
+}
