@@ -34,7 +34,19 @@ The removal of a key now files a mark, as [other revocations](bug-1101-cancelled
 
 ## What is open
 
-A shop that its own payout has emptied files no mark, so an image from before a key's removal goes unnoticed. [A separate review](../review-of-the-tilt-and-the-limits.md) found that this is a choice, since the shop could keep small notes back. That has not been tried, and a payout could then no longer take the whole balance.
+A shop that its own payout has emptied files no mark, so an image from before a key's removal goes unnoticed. The shop files it with its next sale, and [no payout passes it](bug-1640-paid-order-is-open-after-a-restore.md).
+
+Take two histories that pay everything out and then make an image. In one the shop is stopped. In the other a key is removed, and the machine goes back to the image. Their folders are the same. So is the ledger, since it accepts no request without a note or a deposit, and these words have neither. The first shop must keep its keys, or every restart of an emptied shop would lock its program out.
+
+So the only cure is that no payout takes everything, as [a separate review](../review-of-the-tilt-and-the-limits.md) found. That was judged the greater harm, and was not built:
+
+| Option | Why not |
+|---|---|
+| Keeping the last note back | A shop could not refund its only sale in full, or pay out the sum of its sales. The sale in `docs/shop.md` does that, as may any program for release 0.5. At a mint with a fee, marks would also use that note up. |
+| Showing one unit less as the balance | `ledger.csv` would not add up to it, and a program that sums its own sales would still empty the shop. |
+| Marks that take no note | Strangers could fill the guardians' disks. |
+
+An owner whose command says that the ledger does not have it yet can make a sale of one unit.
 `a_key_that_was_removed_after_a_whole_payout_stays_removed_on_an_image` is expected to fail.
 
 ## The limit

@@ -66,8 +66,14 @@ The tests are `an_old_cheque_that_a_lost_shop_has_only_cashed_is_swept_without_i
 ## What is open
 
 A printed code's order has a random id. If the shop is lost between its cashing and its sweep, nothing in the backup or the words leads to its tag. The shop has never called that order `paid`, and the payer's next delivery brings the money.
-`a_printed_codes_cheque_that_a_lost_shop_has_only_cashed_is_swept_without_its_payer` is expected to fail.
+`a_printed_codes_cheque_that_a_lost_shop_has_only_cashed_is_swept_without_its_payer` is expected to fail. These cures were weighed, and none was built:
+
+| Cure | What speaks against it |
+|---|---|
+| Ids from a counter | Anybody can draw a request and not pay it, so a search would end at any gap, and each draw would write to the books. After a restore, new customers would get ids that are paid. |
+| A small ring of ids | In a rush two customers get the same one, and the second is refused. |
+| A mark with the id before each cashing | Each sale by a code would cost a fee, and a shop could take only a few of them a second. |
 
 ## The limits
 
-Release 0.5 filed no mark for the cheques that it cashed. Swept or not, the ledger and the words are the same, so their records count as payments. A shop that holds no note can file nothing before it cashes a cheque of 0.5.
+Release 0.5 filed no mark for the cheques that it cashed. Swept or not, the ledger and the words are the same, so their records count as payments. A shop that holds no note can file nothing before it cashes a cheque of 0.5, so for it both cases above remain. They also do if the mint does not answer for the mark, or after four marks in vain, which are choices and have no test.

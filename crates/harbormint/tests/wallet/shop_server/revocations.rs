@@ -336,14 +336,18 @@ fn a_secret_that_was_replaced_after_a_whole_payout_stays_replaced_after_a_restor
 
 #[test]
 fn a_payout_lets_a_mark_that_is_due_go_first() {
-    let mut it = emptied();
+    let mut it = Business::open(0);
+    it.sell("A", 64);
     it.back_up();
+    // Both wait for the mint, and the next start finds both.
+    it.stop_mint();
+    let all = json!({ "amount": 64, "to": it.to });
+    assert_eq!(it.shop.api.post("/v1/payouts", Some("all"), &all).unwrap()["status"], "pending");
     it.shop.kill();
     let new = it.shop.command("webhook-secret --rotate").unwrap();
+    it.resume_mint();
     it.shop.restart().unwrap();
-    let (sale, token) = (order(&it.shop.api, "B", 64), it.payer.token("send 64"));
-    assert_eq!(settled(|| deliver(&it.shop.api, &sale, &token)), "paid");
-    assert_eq!(it.transfer("payouts", "next", 64), "done");
+    assert_eq!(it.transfer("payouts", "all", 64), "done");
     it.put_back(true);
     it.get("balance");
     assert!(it.shop.command("webhook-secret").unwrap() == new, "an old secret is back");
