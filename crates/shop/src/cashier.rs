@@ -1,8 +1,7 @@
 //! Taking payments: each is cashed by itself, and those that are ready are swept together.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use harbormint_protocol::Payee;
 use harbormint_wallet::{self as wallet, ShopRefusal};
 use tokio::{
     sync::Semaphore,
@@ -14,8 +13,9 @@ use tracing::warn;
 use crate::{
     delivery::Delivery,
     error::Error,
+    filing,
     limits::{
-        BATCH_SPACING, BATCH_TOKENS_MAX, BATCHES_AT_ONCE_MAX, MINT_TIMEOUT, RETRY_DELAY,
+        BATCH_SPACING, BATCH_TOKENS_MAX, BATCHES_AT_ONCE_MAX, MINT_TIMEOUT, REVOCATIONS_MAX,
         UPKEEP_INTERVAL,
     },
     orders, recall, revocations,
@@ -43,16 +43,32 @@ impl Shop {
 }
 
 async fn take(shop: &Arc<Shop>, delivery: Arc<Delivery>) -> Result<Option<ShopRefusal>, Error> {
+    let (payee, mut needs_mark) = (delivery.request.terms().payee, delivery.tender.hides_root());
+    // The shop may have stopped between a sweep and its mark.
+    let mut unmarked = None;
+    if needs_mark && shop.wallet.sweep_of(&payee)?.is_some() {
+        unmarked = Some(shop.cashier.unmarked.read().await);
+    }
     shop.wait_for(Stage::Asking).await;
+    let has_root = needs_mark && unmarked.is_none() && mark_root(shop, &delivery).await?;
+    needs_mark &= !has_root;
     let turn = shop.cashier.cashings.acquire().await;
     let cash = || async { shop.wallet.cash(&shop.network(), &delivery.tender).await };
     let cashed = insist(WAITING, cash).await;
     drop(turn);
+    shop.vain_marks.fetch_add((has_root && cashed.is_err()).into(), Relaxed);
     let (payment, refusal) = match cashed {
         Ok(takings) => {
+            if needs_mark && unmarked.is_none() {
+                unmarked = Some(shop.cashier.unmarked.read().await);
+            }
             let (token_id, operation) = (delivery.tender.token_id(), shop.sweep(takings).await);
-            if delivery.tender.hides_root() {
-                mark_swept(shop, &delivery.request.terms().payee).await?;
+            // Without that mark, a restored shop would not call the order paid.
+            if let Some(unmarked) = unmarked {
+                let due = shop.books.run(move |books| revocations::note_swept(books, &payee));
+                let subject = due.await?;
+                drop(unmarked);
+                filing::file_sweep(shop, &subject).await?;
             }
             let amount = Some(delivery.tender.amount());
             (Some(Paid { amount, token_id: Some(token_id), operation }), None)
@@ -70,21 +86,18 @@ async fn take(shop: &Arc<Shop>, delivery: Arc<Delivery>) -> Result<Option<ShopRe
     recorded.await.map(|()| refusal)
 }
 
-/// Without that mark, a restored shop would not call the order paid. If it cannot be filed now, it stays due.
-async fn mark_swept(shop: &Shop, payee: &Payee) -> Result<(), Error> {
-    use wallet::Error::{ChangeUnfinished, InsufficientFunds, NoAnswer};
-    let _turn = shop.cashier.marking.lock().await;
-    while let Err(error) = shop.wallet.mark_swept(&shop.network(), payee).await {
-        warn!(%error, "the sweep of an old wallet's cheque is not in the ledger");
-        let may_pass =
-            matches!(error, NoAnswer { .. } | ChangeUnfinished { .. } | InsufficientFunds(_));
-        if !may_pass || shop.holds_nothing()? {
-            let payee = *payee;
-            return shop.books.run(move |books| revocations::note_swept(books, &payee)).await;
-        }
-        sleep(RETRY_DELAY).await;
+/// Whether the ledger now has the root that this cheque hides. Anybody can deliver cheques that the mint
+/// refuses, so after a few of those no root is filed until the next sale.
+async fn mark_root(shop: &Shop, delivery: &Delivery) -> Result<bool, Error> {
+    if shop.holds_nothing()? {
+        return Ok(false);
     }
-    Ok(())
+    let _turn = shop.cashier.marking.lock().await;
+    if shop.vain_marks.load(Relaxed) >= u64::from(REVOCATIONS_MAX) {
+        return Ok(false);
+    }
+    let marked = shop.wallet.mark_root(&shop.network(), &delivery.tender).await;
+    Ok(marked.inspect_err(|error| warn!(%error, "a cheque's root is not filed")).unwrap_or(false))
 }
 
 /// A payment is swept at once while the shop is quiet. Once it is busy, those that wait share a request.

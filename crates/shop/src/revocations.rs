@@ -2,9 +2,10 @@
 //! a replaced webhook secret.
 //!
 //! Each such *subject* has a list of marks in the ledger, and the last says whether it is revoked. A mark
-//! costs a fee and a request, so an order gets one only if a backup could bring it back.
-//! A backup voids all keys anyway, so a key's mark is never read. It only gives an older image away.
-//! The sweep of an old wallet's cheque waits in the same queue, if the shop had no note to file it with.
+//! costs a fee and a request, so an order has its own only if a backup could bring it back.
+//! A mark for a key or for other orders is never read. It only gives an older image away, which then voids
+//! all its keys and lets those orders expire.
+//! The sweep of an old wallet's cheque needs a mark too. `filing.rs` files them all.
 
 use std::sync::Arc;
 
@@ -12,21 +13,25 @@ use harbormint_protocol::{Amount, Payee};
 use harbormint_reserve::HttpReserve;
 use harbormint_wallet::{self as wallet, KeyUse, Mark, Network, Route, Wallet};
 use rusqlite::Connection;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
-use tracing::warn;
 
 use crate::{
-    books::{id_from, read, write},
+    books::{id_from, new_id, read, write},
     error::Error,
-    limits::{BATCH_TOKENS_MAX, PATIENCE, RETRY_DELAY, REVOCATIONS_MAX},
+    limits::{BATCH_TOKENS_MAX, REVOCATIONS_MAX},
     revocable::LIVE,
-    shop::{Shop, Stage, insist},
+    shop::{Shop, insist},
 };
 
 const REVOKED: &str = "revoked";
+const CANCELLED: &str = "cancelled ";
 
 pub fn of_order(id: &str) -> String {
     format!("order {id}")
+}
+
+/// For an order that no backup has.
+pub fn of_cancelled(id: &str) -> String {
+    format!("{CANCELLED}{id}")
 }
 
 pub fn of_code(id: &str) -> String {
@@ -37,34 +42,39 @@ pub fn is_in_backup(books: &Connection, subject: &str) -> Result<bool, Error> {
     Ok(books.prepare_cached("SELECT 1 FROM revocable WHERE subject = ?")?.exists([subject])?)
 }
 
-/// Lets the revocation of `subject` be filed, although no backup has it. Only the owner may do so `again`.
-pub fn allow(books: &Connection, subject: &str, again: bool) -> Result<(), Error> {
+/// Lets the revocation of `subject` be filed, although no backup has it, unless it has been before.
+pub fn allow(books: &Connection, subject: &str) -> Result<(), Error> {
     let query = "INSERT INTO revocable (subject, marks_left) VALUES (?1, ?2)
-        ON CONFLICT DO UPDATE SET marks_left = ?2 WHERE ?3 OR NOT was_revoked";
-    write(books, query, (subject, REVOCATIONS_MAX, again)).map(drop)
+        ON CONFLICT DO UPDATE SET marks_left = ?2 WHERE NOT was_revoked";
+    write(books, query, (subject, REVOCATIONS_MAX)).map(drop)
 }
 
+/// Has its mark filed, if it has any left.
 pub fn revoke(books: &Connection, subject: &str) -> Result<(), Error> {
     let query = "UPDATE revocable SET due = iif(marks_left > 0, 'revoked', NULL),
         marks_left = max(0, marks_left - 1) WHERE subject = ?";
     write(books, query, [subject]).and_then(|_| forget_if_idle(books, subject))
 }
 
+/// Has its mark filed in any case.
+pub fn make_due(books: &Connection, subject: &str) -> Result<(), Error> {
+    let query = "INSERT INTO revocable VALUES (?, 0, 'revoked', 0) ON CONFLICT DO UPDATE SET due = 'revoked'";
+    write(books, query, [subject]).map(drop)
+}
+
 pub fn revoke_key(books: &Connection) -> Result<(), Error> {
-    let subject = format!("key {:032x}", rand::random::<u128>());
-    write(books, "INSERT INTO revocable VALUES (?, 0, 'revoked', 0)", [subject]).map(drop)
+    make_due(books, &format!("key {:032x}", rand::random::<u128>()))
 }
 
 /// Has `text` filed under the key of a secret that it replaces. Neither has a space.
 pub fn revoke_secret(books: &Connection, key: &str, text: &str) -> Result<(), Error> {
-    let subject = format!("secret {key} {text}");
-    write(books, "REPLACE INTO revocable VALUES (?, 0, 'revoked', 0)", [subject]).map(drop)
+    make_due(books, &format!("secret {key} {text}"))
 }
 
-/// Has the sweep of the cheque for `payee` filed, once the shop has a note for that.
-pub fn note_swept(books: &Connection, payee: &Payee) -> Result<(), Error> {
+/// Has the sweep of the cheque for `payee` filed, and returns its subject.
+pub fn note_swept(books: &Connection, payee: &Payee) -> Result<String, Error> {
     let subject = format!("swept {payee}");
-    write(books, "REPLACE INTO revocable VALUES (?, 0, 'revoked', 0)", [subject]).map(drop)
+    make_due(books, &subject).map(|()| subject)
 }
 
 /// For a code, which may have been removed before under the same id.
@@ -79,53 +89,26 @@ fn forget_if_idle(books: &Connection, subject: &str) -> Result<(), Error> {
     write(books, query, [subject]).map(drop)
 }
 
-/// Waits for the mark of `subject`, if one is due and can be filed. The books have it in any case.
-pub async fn until_filed(shop: &Arc<Shop>, subject: String) -> Result<(), Error> {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        let (change, own) = (shop.changes.next(&subject), subject.clone());
-        let is_due = shop.with_books(move |shop, books| {
-            let query = "SELECT 1 FROM revocable WHERE subject = ? AND due IS NOT NULL";
-            Ok(books.prepare_cached(query)?.exists([own])? && !shop.holds_nothing()?)
-        });
-        if !is_due.await? {
-            return Ok(());
-        }
-        shop.new_revocation.notify_one();
-        if timeout_at(deadline, change).await.is_err() {
-            return Ok(());
-        }
-    }
-}
-
-/// Files the marks that are due. It also looks unasked, since another process removes keys.
-pub async fn file(shop: Arc<Shop>) -> Result<(), Error> {
-    shop.wait_for(Stage::Current).await;
-    loop {
-        for (subject, text) in shop.books.run(due).await? {
-            if shop.holds_nothing()? {
-                break;
-            }
-            let marked = mark(&shop.wallet, &shop.network(), &subject, &text).await;
-            if let Err(error) = marked.and_then(|()| shop.keep_amendments()) {
-                warn!(%error, subject, "a cancellation or a removal is not in the ledger yet");
-                sleep(RETRY_DELAY).await;
-                break;
-            }
-            let filed = shop.with_books(move |shop, books| {
-                shop.changes.announce(&subject);
-                note_filed(books, &subject, &text)
-            });
-            filed.await?;
-        }
-        let _ = timeout(RETRY_DELAY, shop.new_revocation.notified()).await;
-    }
-}
-
-/// Each subject that needs a mark, and what that is to say. The oldest comes first.
+/// Each subject that needs a mark, and what that is to say. The oldest comes first, but sweeps last, since they come in crowds.
 pub fn due(books: &Connection) -> Result<Vec<(String, String)>, Error> {
-    let query = "SELECT subject, due FROM revocable INDEXED BY due_marks WHERE due IS NOT NULL ORDER BY rowid";
+    let query = "SELECT subject, due FROM revocable INDEXED BY due_marks WHERE due IS NOT NULL
+        ORDER BY subject LIKE 'swept %', rowid";
     read(books, query, (), |row| row.try_into())
+}
+
+/// What the mark of `subject` is to say, if it needs one.
+pub fn due_for(books: &Connection, subject: &str) -> Result<Option<String>, Error> {
+    let query = "SELECT due FROM revocable WHERE subject = ? AND due IS NOT NULL";
+    Ok(read(books, query, [subject], |row| row.get(0))?.pop())
+}
+
+/// The subjects that one mark can serve together with `subject`. Cancellations share any that is newer than they.
+pub fn sharing(books: &Connection, subject: &str) -> Result<Vec<String>, Error> {
+    if !subject.starts_with(CANCELLED) {
+        return Ok(vec![subject.into()]);
+    }
+    let subjects = due(books)?.into_iter().map(|(subject, _)| subject);
+    Ok(subjects.filter(|it| it.starts_with(CANCELLED)).collect())
 }
 
 pub fn note_filed(books: &Connection, subject: &str, text: &str) -> Result<(), Error> {
@@ -188,6 +171,10 @@ pub async fn mark(
 ) -> Result<(), wallet::Error> {
     if let Some(Ok(payee)) = subject.strip_prefix("swept ").map(str::parse::<Payee>) {
         return wallet.mark_swept(network, &payee).await;
+    }
+    if subject.starts_with(CANCELLED) {
+        // Its order may have been cancelled before, by books that are lost. Only a new mark will do.
+        return wallet.mark_once(network, &new_id("cancelled"), text).await;
     }
     let secret = subject.strip_prefix("secret ").and_then(|it| it.split_once(' '));
     let (key, mark) = match secret {

@@ -29,7 +29,7 @@ use crate::{
     codes::{self, Code},
     delivery,
     error::Error,
-    events,
+    events, filing,
     idempotency::IdempotencyKey,
     ledger::Entries,
     limits::{BODY_BYTES_MAX, PATIENCE, TILL_MEMORY_S, WAIT_S_MAX},
@@ -223,8 +223,11 @@ async fn cancel_order(
     Path(id): Path<String>,
 ) -> Answer<Order> {
     shown_to(role, recall::order(&shop, &id).await?)?;
-    let order = shop.with_books(move |shop, books| orders::cancel(shop, books, &id)).await?;
-    revocations::until_filed(&shop, revocations::of_order(&order.id)).await.map(|()| Json(order))
+    let order = shop.with_books(move |shop, books| orders::cancel(shop, books, &id, role)).await?;
+    for subject_of in [revocations::of_order, revocations::of_cancelled] {
+        filing::until_filed(&shop, subject_of(&order.id)).await?;
+    }
+    Ok(Json(order))
 }
 
 async fn qr_code(
@@ -265,8 +268,8 @@ async fn remove_code(
     Path(id): Path<String>,
 ) -> Answer {
     let subject = revocations::of_code(&id);
-    shop.books.run(move |books| codes::remove(books, &id, role)).await?;
-    revocations::until_filed(&shop, subject).await.map(|()| Json(json!({})))
+    shop.with_books(move |shop, books| codes::remove(shop, books, &id, role)).await?;
+    filing::until_filed(&shop, subject).await.map(|()| Json(json!({})))
 }
 
 async fn request_for_code(shop: Shared, id: Path<String>, body: Body) -> Answer {
@@ -342,8 +345,6 @@ async fn create_transfer(
 ) -> Answer<Transfer> {
     let (key, asked) = (IdempotencyKey::of(&headers)?, read_json(body).await?);
     let deadline = Instant::now() + PATIENCE;
-    // It may take the last note, so the marks that wait for one go first.
-    drop(timeout_at(deadline, shop.cashier.marking.lock()).await);
     let id = transfers::create(&shop, key, order.clone(), asked).await?;
     match wait_for_transfer(&shop, TransferPath { id, order }, deadline).await {
         // The treasurer has found another payment under its key.

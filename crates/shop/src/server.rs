@@ -24,12 +24,13 @@ use crate::{
     config::public_url,
     database::{Database, skip_numbers},
     error::Error,
+    filing,
     limits::{
         BATCHES_AT_ONCE_MAX, CONNECTIONS_MAX, HELD_BYTES_MAX, LOOK_UPS_AT_ONCE_MAX, MINT_TIMEOUT,
         SPARE_DESCRIPTORS, WEBHOOK_TIMEOUT,
     },
     metrics::Metrics,
-    orders, owner, recall, revocations, routes,
+    orders, owner, recall, routes,
     shop::{Cashier, Changes, Shop, Stage, Ways},
     transfers, treasurer,
     webhooks::{self, Webhook},
@@ -99,6 +100,8 @@ async fn run(
         new_transfer: Notify::new(),
         new_event: Notify::new(),
         new_revocation: Notify::new(),
+        till_marks: 0.into(),
+        vain_marks: 0.into(),
         metrics: Metrics::new(),
     });
     let (open, pending) = database.transact(|books| {
@@ -109,7 +112,15 @@ async fn run(
 
     let (mut tasks, starter) = (JoinSet::new(), shop.clone());
     let start = async move {
-        tokio::try_join!(recall::catch_up(&starter, open), cashier::take_up(&starter, pending))?;
+        let catch_up = async {
+            let is_image = recall::restore(&starter).await?;
+            // If this fails, each order's next refund asks again.
+            if let Err(error) = transfers::recall_returns(&starter, None, is_image).await {
+                tracing::warn!(%error, "cannot learn which refunds were taken back");
+            }
+            recall::catch_up(&starter, open).await
+        };
+        tokio::try_join!(catch_up, cashier::take_up(&starter, pending))?;
         future::pending().await
     };
     tasks.spawn_on(start, for_wallet);
@@ -117,7 +128,7 @@ async fn run(
     tasks.spawn_on(recall::answer(shop.clone(), questions), for_wallet);
     tasks.spawn_on(treasurer::make_transfers(shop.clone()), for_wallet);
     tasks.spawn_on(treasurer::keep_up(shop.clone()), for_wallet);
-    tasks.spawn_on(revocations::file(shop.clone()), for_wallet);
+    tasks.spawn_on(filing::keep_filing(shop.clone()), for_wallet);
     if let Some(url) = config.webhook {
         let http = proxy.client_for(url.as_str()).timeout(WEBHOOK_TIMEOUT).build()?;
         tasks.spawn(webhooks::post_events(shop.clone(), Arc::new(Webhook { http, url })));

@@ -3,7 +3,7 @@
 use std::{
     hash::{BuildHasher, RandomState},
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU64},
 };
 
 use harbormint_protocol::{Amount, Digest, Payee, PaymentRequest, PaymentTerms};
@@ -13,7 +13,7 @@ use harbormint_wallet::{self as wallet, Network, Order, Route, Takings, Wallet};
 use rusqlite::Connection;
 use tokio::{
     runtime::Handle,
-    sync::{Mutex, Notify, Semaphore, futures::Notified, mpsc, oneshot, watch},
+    sync::{Mutex, Notify, RwLock, Semaphore, futures::Notified, mpsc, oneshot, watch},
     time::{sleep, timeout},
 };
 use tracing::warn;
@@ -46,6 +46,10 @@ pub struct Shop {
     pub new_transfer: Notify,
     pub new_event: Notify,
     pub new_revocation: Notify,
+    /// How many marks the calls of tills have asked for since the last sale.
+    pub till_marks: AtomicU64,
+    /// How many cheques the mint has refused since then, after their roots were filed.
+    pub vain_marks: AtomicU64,
     pub metrics: Metrics,
 }
 
@@ -102,8 +106,12 @@ impl Ways {
 pub struct Cashier {
     pub threads: Handle,
     pub cashings: Semaphore,
-    /// Held while the sweep of an old wallet's cheque is filed. Those who wait keep their order.
+    /// Held while the root or the sweep of an old wallet's cheque is filed. Those who wait keep their order.
     pub marking: Mutex<()>,
+    /// Held while any mark that is due is filed.
+    pub filing: Mutex<()>,
+    /// Shared by the sweeps whose marks the books do not have as due yet. A new transfer needs it alone.
+    pub unmarked: RwLock<()>,
     pub sweeps: mpsc::UnboundedSender<Sweep>,
     pub questions: mpsc::UnboundedSender<Question>,
 }
@@ -132,8 +140,9 @@ impl Cashier {
         let ((sweeps, queue), (questions, asked)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let cashings = Semaphore::new(CASHINGS_AT_ONCE_MAX);
+        let (marking, filing, unmarked) = Default::default();
         (
-            Self { threads, cashings, marking: Mutex::default(), sweeps, questions },
+            Self { threads, cashings, marking, filing, unmarked, sweeps, questions },
             Queue(queue),
             Questions(asked),
         )

@@ -15,6 +15,7 @@ use tracing::warn;
 
 use crate::{
     error::Error,
+    filing,
     limits::{BUSY_PAUSE, MINT_TIMEOUT, RETRY_DELAY, UPKEEP_INTERVAL},
     recall, refunds,
     shop::{Shop, Stage},
@@ -108,7 +109,7 @@ async fn until_in_the_way(
 /// Follows the mint, notices a restore elsewhere, finishes what is pending, and merges notes so that a
 /// payout finds few.
 pub async fn keep_up(shop: Arc<Shop>) -> Result<(), Error> {
-    let wallet = &shop.wallet;
+    let (wallet, mut has_noted_returns) = (&shop.wallet, false);
     loop {
         let round = async {
             shop.network().follow_amendments(MINT_TIMEOUT).await;
@@ -123,6 +124,12 @@ pub async fn keep_up(shop: Arc<Shop>) -> Result<(), Error> {
             }
             let _ = shop.with_books(recall::note_restore_elsewhere).await;
             wallet.resume_incoming(network).await?;
+            if !has_noted_returns {
+                // That may have finished a take-back which a command has left.
+                let noted =
+                    shop.with_books(|shop, books| transfers::note_returns(shop, books, None));
+                has_noted_returns = noted.await.is_ok();
+            }
             // These may wait for the reserve, which says nothing about the mint. No refund is paid
             // meanwhile, so they are left for later while a transfer is waiting for it.
             let pending = shop.books.run(transfers::pending).await.unwrap_or_default();
@@ -223,12 +230,21 @@ async fn pay(
             Some(first) => refunds::check_order(shop, order, payment, first.number).await?,
         }
     }
+    let mut way = None;
+    if wallet.paid_before(payment)?.is_none() {
+        // A key that is used takes no note, and an empty shop must still find how it has ended.
+        match filing::clear_the_way(shop).await {
+            Err(why) if is_unused(shop, payment).await? => return Err(why),
+            cleared => way = cleared.ok(),
+        }
+    }
     // That call has the wallet's turn to spend, which customers' tokens need too. The reserve's part needs none.
     tokio::select! {
         biased;
         () = until_at_reserve(wallet, payment) => {}
         progress = wallet.pay_at_most_once(&network, payment) => return Ok(progress?),
     }
+    drop(way);
     let begun = wallet.paid_before(payment)?.ok_or(Error::NotFound("payment"))?;
     Ok(wallet.carry_through(&network, begun.number).await?)
 }

@@ -53,8 +53,35 @@ fn an_image_learns_that_a_refund_was_taken_back() {
     assert_eq!(it.transfer("payouts", "mine", 100), 751);
     it.shop.api.key = it.shop.command("key add owner").unwrap();
     poll(|| Ok(it.get("balance")["spendable"] == 5000)).unwrap();
-    let again = refund(&it, "two");
-    harbormint_known_bug::fails(1102, "it cannot be refunded", || {
-        assert!(again["status"] == "done", "it cannot be refunded: {again}");
-    });
+    poll(|| Ok(refund(&it, "one")["status"] == "taken_back")).unwrap();
+    assert_eq!(refund(&it, "two")["status"], "done");
+    assert_eq!(refund(&it, "three")["error"]["code"], 755);
+    it.assert_statement_adds_up();
+}
+
+#[test]
+fn a_take_back_that_the_shop_has_finished_ends_its_refund() {
+    let mut it = Business::open(0);
+    it.sell("A", 5000);
+    let made = refund(&it, "one");
+    it.shop.kill();
+    it.stop_mint();
+    let command = format!("take-back {} --timeout 1", made["operation"]);
+    Member(it.shop.folder.join("wallet")).command(&command).output().unwrap();
+    it.resume_mint();
+    it.shop.restart().unwrap();
+    poll(|| Ok(it.get("balance")["spendable"] == 5000)).unwrap();
+    poll(|| Ok(refund(&it, "one")["status"] == "taken_back")).unwrap();
+}
+
+#[test]
+fn a_start_after_a_restore_from_the_words_finds_a_refund_that_was_taken_back() {
+    let mut it = Business::open(0);
+    it.sell("A", 5000);
+    let made = refund(&it, "one");
+    it.back_up();
+    take_back(&mut it, &made);
+    it.put_back(true);
+    assert_eq!(refund(&it, "one")["status"], "taken_back");
+    it.assert_statement_adds_up();
 }
