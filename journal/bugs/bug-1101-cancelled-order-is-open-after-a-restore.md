@@ -27,12 +27,12 @@ A separate test of this fix found four faults, which are mended. `lab/blackbox/t
 - The cancellation of an order that no backup has files a mark that nobody reads. It takes the wallet's next tag, and so gives any older image away. All cancellations that were due when it began share it. The tests are `an_order_that_no_backup_has_stays_cancelled_on_an_image` and `cancellations_that_wait_together_share_a_mark`.
 - No payment is written down before the start has asked the ledger: `an_image_takes_down_no_payment_before_it_has_heard_the_mint`.
 
-**What that costs.** Each cancellation waits for a change, or for 10 s if the mint is down, and the shop pays its fee. A payment that comes while a restarted shop has not reached its mint must be delivered again, and its order may expire meanwhile. The payer then keeps the money. No format changes.
+**What that costs.** Each cancellation waits for a change, or for 10 s if the mint is down, and the shop pays its fee. So at a mint with a fee, a payout of a balance that was read before a cancellation fails with error 712. If the keyset is closed without a wind-down, the mark pays the smallest note to the shop's own account. A payment that comes while a restarted shop has not reached its mint must be delivered again, and its order may expire meanwhile. The payer then keeps the money. No format changes.
 
 A till's key must not use the money up on fees. So at a mint with a fee it gets four such marks between two sales (`a_till_costs_four_marks_at_most_between_two_sales`). The count is in memory, since a till cannot restart the shop, and the books' `marks_left` counts for one code only. With no fee, its marks are filed unless 1,000 are waiting.
 
-**What is open.** No mark is filed if a payout has emptied the shop, [as in bug 1098](bug-1098-shop-answers-from-an-old-image.md#what-is-open), or beyond a till's ration. If nothing else has reached the ledger since an image, that order is open again. It is paid at most once, the shop's program hears of it, and it lives 15 minutes by default.
-`an_order_that_was_cancelled_after_a_whole_payout_stays_cancelled_on_an_image` is expected to fail. Refusing the till's fifth cancellation would end the second case, but would leave that order open for certain.
+**What is open.** No mark is filed if a payout has emptied the shop, [as in bug 1098](bug-1098-shop-answers-from-an-old-image.md#what-is-open), beyond a till's ration, or at a mint that winds down, where each would pay a whole note out to the shop's own account. If nothing else has reached the ledger since an image, that order is open again. It is paid at most once, the shop's program hears of it, and it lives 15 minutes by default.
+`an_order_that_was_cancelled_after_a_whole_payout_stays_cancelled_on_an_image` and `a_cancellation_beyond_a_tills_ration_is_filed` are expected to fail. Refusing the till's fifth cancellation would end the second case, but would leave that order open for certain.
 
 **The limit.** A shop that has never held a note, or whose mint is down, can file nothing. `a_cancelled_order_that_an_unnoticed_image_opens_again_is_paid_once_and_announced` asserts what it then does.
 

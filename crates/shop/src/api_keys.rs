@@ -30,6 +30,7 @@ impl Role {
     pub(crate) fn may_file(self, shop: &Shop, books: &Connection) -> Result<bool, Error> {
         Ok(match self {
             Self::Owner => true,
+            Self::Till if shop.wallet.wind_down().is_some() => false,
             Self::Till if shop.wallet.fee() == NoteFee::default() => {
                 revocations::due(books)?.len() < CODES_MAX
             }

@@ -215,7 +215,12 @@ pub fn cancel(shop: &Shop, books: &Connection, id: &str, role: Role) -> Result<O
             revocations::revoke(books, &subject)?;
         }
         // An empty shop could file it only after a sale, which gives an image away by itself.
-        Status::Open if !shop.holds_nothing()? && role.may_file(shop, books)? => {
+        // At a mint that winds down, each would pay a whole note out to the shop's account.
+        Status::Open
+            if shop.wallet.wind_down().is_none()
+                && !shop.holds_nothing()?
+                && role.may_file(shop, books)? =>
+        {
             revocations::make_due(books, &revocations::of_cancelled(id))?;
         }
         Status::Open | Status::Expired | Status::Cancelled => {}

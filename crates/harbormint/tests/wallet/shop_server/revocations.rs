@@ -289,6 +289,21 @@ fn a_till_costs_four_marks_at_most_between_two_sales() {
     assert_eq!(marks(&mut it), 8);
 }
 
+/// The stop for an image would renew the ration, so this looks for the mark that would give one away.
+#[test]
+fn a_cancellation_beyond_a_tills_ration_is_filed() {
+    let mut it = Business::open(1);
+    it.sell("A", 1000);
+    let till = till(&it);
+    for id in (0..5).map(|at| format!("B{at}")) {
+        order(&till, &id, 100);
+        cancel(&till, &id);
+        until_filed(&it);
+    }
+    let marks = marks(&mut it);
+    fails(1101, "4 marks", || assert!(marks == 5, "{marks} marks"));
+}
+
 /// A shop that has had notes, and has paid them all out.
 fn emptied() -> Business {
     let it = Business::open(0);
