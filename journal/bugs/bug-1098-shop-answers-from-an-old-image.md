@@ -38,7 +38,7 @@ A shop that its own payout has emptied files no mark, so an image from before a 
 
 Take two histories that pay everything out and then make an image. In one the shop is stopped. In the other a key is removed, and the machine goes back to the image. Their folders are the same. So is the ledger, since it accepts no request without a note or a deposit, and these words have neither. The first shop must keep its keys, or every restart of an emptied shop would lock its program out.
 
-So the only cure is that no payout takes everything, as [a separate review](../review-of-the-tilt-and-the-limits.md) found. That was judged the greater harm, and was not built:
+So the only cure is that no payout takes everything, as [a separate review](../review-of-the-tilt-and-the-limits.md) found. That is the greater harm. With [a patch](../patches/bug-1098-keep-a-note-back.patch) that refuses to pay the last note, the three tests that were run and await a payout of everything got `failed`, such as `a_sale_is_announced_until_it_is_heard_and_can_be_refunded_and_paid_out`. The other two options were not built.
 
 | Option | Why not |
 |---|---|

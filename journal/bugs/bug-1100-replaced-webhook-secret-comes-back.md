@@ -14,7 +14,7 @@ An empty shop can file no mark, so the command also writes that text to a small 
 
 **What it costs.** One change for each rotation, and one more read at a start. Until that is answered, restored books sign with and print the old secret.
 
-**What is open.** A shop that its own payout has emptied files no mark, so the old secret is back if it loses its books and its wallet before its next sale. The cure is [that of bug 1098](bug-1098-shop-answers-from-an-old-image.md#what-is-open). `a_secret_that_was_replaced_after_a_whole_payout_stays_replaced_after_a_restore` is expected to fail.
+**What is open.** A shop that its own payout has emptied files no mark, so the old secret is back if it loses its books and its wallet before its next sale. The one cure has [lost in bug 1098](bug-1098-shop-answers-from-an-old-image.md#what-is-open). `a_secret_that_was_replaced_after_a_whole_payout_stays_replaced_after_a_restore` is expected to fail.
 
 **The limit.** A shop that has never held a note, or one whose mint is down, can file nothing, and the command says so. If the books and the wallet are both lost before the shop has caught up on that, the backup, the words and the ledger are as if there had been no rotation. So it is with rotations by release 0.5. The receiver then refuses the events, and `/v1/events` keeps them.
 
