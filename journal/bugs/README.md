@@ -475,7 +475,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1099](bug-1099-payroll-misses-a-row-behind-a-gap.md): on a restored wallet, a payroll pays a row twice.
 - [1100](bug-1100-replaced-webhook-secret-comes-back.md): a restored shop signs its webhooks with a secret that was replaced. **Partly mended.**
 - [1101](bug-1101-cancelled-order-is-open-after-a-restore.md): after a restore, a cancelled order takes money, and a removed code sells. **Partly mended.**
-- [1102](bug-1102-refund-that-was-taken-back-stays-done.md): a refund that the owner has taken back stays `done`. **Partly mended.**
+- [1102](bug-1102-refund-that-was-taken-back-stays-done.md): a refund that the owner has taken back stays `done`.
 - [1103](bug-1103-slips-of-the-shops-queues.md): transfers wait for each other, pauses add up, and two shops share an event's id.
 - [1104](bug-1104-image-before-a-payout.md): an image is not noticed if only a payout of notes at hand came after it.
 - [1105](bug-1105-image-before-a-restore.md): an image from before a restore is never noticed.
@@ -610,7 +610,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1601](bug-1601-cheats-stay-in-the-first-era.md): the lab's cheats could not attack the ordering of a later era.
 - [1602](bug-1602-damaged-era-file-stops-a-guardian.md): a guardian whose era file was damaged in both copies never started again.
 - [1620](bug-1620-lost-request-goes-round.md): after partitions, ordering can return and then stall for 15 s more. **Open.**
-- [1640](bug-1640-paid-order-is-open-after-a-restore.md): an order that was paid is open after a restore. **Partly mended.**
+- [1640](bug-1640-paid-order-is-open-after-a-restore.md): an order that was paid is open after a restore.
 - [1641](bug-1641-command-keeps-the-shop-from-starting.md): `key remove` at a stopped shop makes its start fail.
 - [1650](bug-1650-entering-an-era-drops-the-log.md): a backup that enters a later era drops blocks with no copy. **Open.**
 - [1651](bug-1651-true-folder-after-a-reversion.md): after a reversion, a guardian on its true folder ended at every start.
