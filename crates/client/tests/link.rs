@@ -39,9 +39,8 @@ async fn a_call_takes_a_connection_that_comes_free_while_it_dials() {
     assert!(answers.iter().all(|it| it.status == 204));
 }
 
-/// As nginx does after a thousand calls.
-#[tokio::test]
-async fn calls_that_a_server_has_left_unhandled_go_to_a_new_connection() {
+/// A server's side of HTTP/2 over TLS, and a link to it.
+async fn secured() -> (TlsAcceptor, TcpListener, Link) {
     let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
     let key = PrivateKeyDer::Pkcs8(made.signing_key.serialize_der().into());
     let tls = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into());
@@ -51,6 +50,13 @@ async fn calls_that_a_server_has_left_unhandled_go_to_a_new_connection() {
     let (tls, listener) =
         (TlsAcceptor::from(Arc::new(tls)), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let url = format!("https://{}", listener.local_addr().unwrap());
+    (tls, listener, Link::new(&url, Dialer::trusting(made.cert.der()).unwrap()).unwrap())
+}
+
+/// As nginx does after a thousand calls.
+#[tokio::test]
+async fn calls_that_a_server_has_left_unhandled_go_to_a_new_connection() {
+    let (tls, listener, link) = secured().await;
     tokio::spawn(async move {
         let accept = async || tls.accept(listener.accept().await.unwrap().0).await.unwrap();
         let (mut first, mut heard) = (accept().await, Vec::new());
@@ -66,8 +72,37 @@ async fn calls_that_a_server_has_left_unhandled_go_to_a_new_connection() {
             answer.send_response(Response::new(()), true).unwrap();
         }
     });
-    let link = Link::new(&url, Dialer::trusting(made.cert.der()).unwrap()).unwrap();
     let call = |_| link.call(Method::GET, "/", HeaderMap::new(), Bytes::new());
     futures::future::try_join_all([(); 3].map(call)).await.unwrap();
     assert_eq!(link.connections(), 2);
+}
+
+#[tokio::test]
+async fn many_calls_are_each_handled_once_by_a_server_that_takes_two_on_a_connection() {
+    let (tls, listener, link) = secured().await;
+    let (note, mut handled) = tokio::sync::mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        loop {
+            let (stream, note) = (tls.accept(listener.accept().await.unwrap().0), note.clone());
+            tokio::spawn(async move {
+                let mut connection = h2::server::handshake(stream.await.unwrap()).await.unwrap();
+                for count in 0.. {
+                    let Some(Ok((call, mut answer))) = connection.accept().await else { break };
+                    if count < 2 {
+                        note.send(call.uri().path().to_owned()).unwrap();
+                        answer.send_response(Response::new(()), true).unwrap();
+                    } else {
+                        answer.send_reset(h2::Reason::REFUSED_STREAM);
+                        connection.graceful_shutdown();
+                    }
+                }
+            });
+        }
+    });
+    let paths = Vec::from_iter((10..50).map(|it| format!("/{it}")));
+    let calls = paths.iter().map(|it| link.call(Method::GET, it, HeaderMap::new(), Bytes::new()));
+    futures::future::try_join_all(calls).await.unwrap();
+    let mut seen = Vec::from_iter(std::iter::from_fn(|| handled.try_recv().ok()));
+    seen.sort();
+    assert_eq!(seen, paths);
 }

@@ -18,7 +18,7 @@ pub const SILENCE_MAX: Duration = Duration::from_secs(3);
 pub const TURNS_FOR: Duration = Duration::from_millis(500);
 
 /// How often a call that a server has not handled is sent again at once. The first repeat may meet the
-/// same connection as it ends.
+/// same connection as it ends, and the last has a connection to itself.
 pub const UNHANDLED_REPEATS_MAX: usize = 2;
 
 /// The hint that a connection stands for which is closed before its handshake. A relay whose gateway is

@@ -187,7 +187,8 @@ impl Http for Link {
                 response => return response,
             }
         }
-        self.call_once(request).await
+        // A server that takes few calls on each connection would turn most of those that wait away again.
+        self.0.send(self.0.dial().await?, request).await
     }
 
     fn is_connected(&self) -> bool {
