@@ -4,6 +4,7 @@
 
 **The cause.** The ledger keeps 16 bytes of a serial's hash, so a payer can find two serials that share them.
 
-**What could mend it.** Keeping 32 bytes for new spends.
+**What could mend it.** Keeping 32 bytes for new spends. The 16 are the key of the store's tables, of checkpoints and of what guardians sign about them, so that takes a new protocol version and doubles the keys of the spent set. It was not built.
+A key under a secret of the guardians would keep the size, but one cheating guardian could give that secret to the payer.
 
-**No test** shows it, since that takes a real collision.
+**The test,** which is expected to fail. protocol: `a_payer_cannot_afford_two_serials_with_one_ledger_key`. It counts the bits that such a pair must share, since no test can find a real one.

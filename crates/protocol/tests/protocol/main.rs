@@ -5,6 +5,7 @@
 mod amendments;
 mod bulletins;
 mod certificates;
+mod collisions;
 mod edges;
 mod eras;
 mod facts;
