@@ -19,7 +19,7 @@ pub const TURNS_FOR: Duration = Duration::from_millis(500);
 
 /// How often a call that a server has not handled is sent again at once. The first repeat may meet the
 /// same connection as it ends, and the last has a connection to itself.
-pub const UNHANDLED_REPEATS_MAX: usize = 2;
+pub const UNHANDLED_REPEATS_MAX: usize = 3;
 
 /// The hint that a connection stands for which is closed before its handshake. A relay whose gateway is
 /// dead does the same, so the next gateway is tried soon.
