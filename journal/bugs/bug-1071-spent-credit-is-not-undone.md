@@ -1,11 +1,18 @@
 # Bug 1071: a reversed credit stays with a member who has paid since
 
-**Open.** Found while mending [bug 1060](bug-1060-reversal-is-credited.md).
+**Mended** for money that is still in the account. Found while mending [bug 1060](bug-1060-reversal-is-credited.md).
 
 **How it shows.** A member is credited 50.00 and 10.00, and deposits 10.00. The bank then reverses the 50.00. The member still holds it, and can deposit it. The reversal is listed with their address, `reconcile` is short, and their next transfer of 50.00 makes up for it.
 
 **The cause.** The keeper may undo a credit only until its member has paid from that account, and the import keeps to that rule. Money that has become notes cannot be taken back by any rule.
 
-**What could mend the rest.** Debiting whatever the account still holds, which weakens the promise that no member is debited unasked. Letting the debit wait as one from the keeper's records does would stop all accounts, so that any payer could close the reserve with a recall.
+**The fix.** A certain reversal now undoes such a credit as far as the account holds money, under the credit's own reference. It stays open for the rest, which the list names, and which the member's next transfer of that amount makes up for. Their other transfers are listed meanwhile, as before.
+`assign` on an open reversal needs only that the account covers it, so the keeper can assign the later transfers and then the reversal.
 
-**The test,** which is expected to fail. harbormint: `a_reversed_credit_is_undone_although_its_member_has_paid_since`.
+The account may hold other money by then, so a wrong guess costs more than before. Nothing is taken for a reversal that is in any doubt, or if a later credit like it was dismissed or undone: the reversal may mean that one.
+
+**The cost.** A member's account can be debited after they have paid from it, on the word of a bank's file that only the keeper has seen. The journal shows that debit to everybody, as it does one `--from-records`, which the keeper could make before. `reserve debit` is refused as before.
+
+**What cannot be mended.** What the member has turned into notes or paid to others is out of the reserve's reach: notes are blind, so that nobody can tell which are theirs. The keeper's claim for that is against the member. Letting the debit wait as one from the keeper's records does would stop all accounts, so that any payer could close the reserve with a recall.
+
+**The tests.** harbormint: `a_reversed_credit_is_undone_although_its_member_has_paid_since`, `a_reversal_that_is_in_any_doubt_takes_no_other_money_for_a_spent_credit`, and for what is spent `a_reversed_credit_that_was_spent_is_named_and_not_credited_anew`.

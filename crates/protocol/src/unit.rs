@@ -110,17 +110,25 @@ fn read(text: &str, point: char, group: char) -> Option<(String, &str)> {
     (is_grouped && is_number).then_some((digits, part))
 }
 
-impl fmt::Display for Amount {
-    /// As a whole number, unless this thread [shows a unit](Unit::show_on_this_thread).
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Some(Unit { code, decimals }) = SHOWN.with_borrow(Clone::clone) else {
-            return self.0.fmt(f);
-        };
-        let (one, places) = (10u64.pow(decimals.into()), usize::from(decimals));
+impl Amount {
+    /// As people read it in `unit`, or as a whole number.
+    pub fn shown_in(self, unit: Option<&Unit>) -> String {
+        let Some(Unit { code, decimals }) = unit else { return self.0.to_string() };
+        let (one, places) = (10u64.pow((*decimals).into()), usize::from(*decimals));
         let mut part =
             if places == 0 { String::new() } else { format!(".{:0places$}", self.0 % one) };
         part.truncate(1 + places_shown(&part, places));
-        f.pad(&format!("{}{part} {code}", self.0 / one))
+        format!("{}{part} {code}", self.0 / one)
+    }
+}
+
+impl fmt::Display for Amount {
+    /// As a whole number, unless this thread [shows a unit](Unit::show_on_this_thread).
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        SHOWN.with_borrow(|unit| match unit {
+            Some(unit) => f.pad(&self.shown_in(Some(unit))),
+            None => self.0.fmt(f),
+        })
     }
 }
 

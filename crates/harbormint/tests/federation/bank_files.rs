@@ -146,12 +146,12 @@ fn a_reversed_credit_that_was_spent_is_named_and_not_credited_anew() {
     with_office(|office| {
         let paid = &text(&office.reference);
         notify(office, &(entry("50", "A", paid) + &entry("60", "B", paid)));
-        office.shell.wallet("ada", "deposit 50.00").unwrap();
+        office.shell.wallet("ada", "deposit 110.00").unwrap();
         notify(office, &reversal("-50", "C", paid));
         let open = listed(office, &format!("{}, which is not taken back", office.address));
         assert!(office.refused(&format!("assign {open} {}", office.address)).contains("has paid"));
         assert_even(office, &report("02-01", ["60", "110"], &on("02-01", entry("50", "D", paid))));
-        assert_eq!(office.balance(), 6000);
+        assert_eq!(office.balance(), 0);
     });
 }
 
@@ -289,17 +289,47 @@ fn a_long_file_that_shows_two_equal_transfers_credits_both() {
     });
 }
 
-/// Nobody may debit a member's own account once they have paid from it.
 #[test]
 fn a_reversed_credit_is_undone_although_its_member_has_paid_since() {
-    harbormint_known_bug::fails(1071, "is still with its member", || {
-        with_office(|office| {
-            let paid = &text(&office.reference);
-            notify(office, &(entry("50", "A", paid) + &entry("10", "B", paid)));
-            office.shell.wallet("ada", "deposit 10.00").unwrap();
-            notify(office, &reversal("-50", "C", paid));
-            assert!(office.balance() == 0, "the reversed credit is still with its member");
-        });
+    with_office(|office| {
+        let paid = &text(&office.reference);
+        notify(office, &(entry("50", "A", paid) + &entry("10", "B", paid)));
+        office.shell.wallet("ada", "deposit 10.00").unwrap();
+        notify(office, &reversal("-50", "C", paid));
+        assert_eq!(office.balance(), 0);
+
+        // The account covers a part, and the next transfer of the rest makes up for that.
+        notify(office, &entry("30", "D", paid));
+        office.shell.wallet("ada", "deposit 12.00").unwrap();
+        (0..2).for_each(|_| _ = notify(office, &reversal("-30", "E", paid)));
+        listed(office, "of which 12.00 EUR is not taken back");
+        assert_eq!(office.balance(), 0);
+        assert_even(office, &report("02-01", ["10", "22"], &on("02-01", entry("12", "F", paid))));
+        assert_eq!(office.balance(), 0);
+
+        // It covers nothing, until the keeper has assigned a later transfer.
+        notify(office, &on("03-01", entry("7", "G", paid)));
+        office.shell.wallet("ada", "deposit 7.00").unwrap();
+        notify(office, &on("03-01", reversal("-7", "H", paid) + &entry("9", "I", paid)));
+        for words in ["may have reversed", "which is not taken back"] {
+            office.keeper(&format!("assign {} {}", listed(office, words), office.address));
+        }
+        assert_eq!(office.balance(), 200);
+    });
+}
+
+#[test]
+fn a_reversal_that_is_in_any_doubt_takes_no_other_money_for_a_spent_credit() {
+    with_office(|office| {
+        let paid = &text(&office.reference);
+        notify(office, &(entry("50", "A", paid) + &entry("200", "B", paid)));
+        office.shell.wallet("ada", "deposit 50.00").unwrap();
+        // The first is bare. The last may repeat the one before it, under a new reference.
+        notify(office, &on("02-01", reversal("-50", "C", "")));
+        office.keeper(&format!("dismiss {}", listed(office, "02-01")));
+        notify(office, &on("03-01", entry("50", "D", paid) + &reversal("-50", "E", paid)));
+        notify(office, &on("04-01", reversal("-50", "F", paid)));
+        assert_eq!(office.balance(), 20_000);
     });
 }
 

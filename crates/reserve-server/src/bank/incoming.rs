@@ -9,14 +9,13 @@ use harbormint_bank::{
 use harbormint_protocol::{Account, Amount};
 use rusqlite::Result;
 
-use super::{long_code, refused, reversals::REVERSED};
+use super::{long_code, look_alikes::LOOK_ALIKE, refused, reversals::REVERSED};
 use crate::book::Book;
 
 const UNNAMED: &str = "the bank gave it no reference of its own, so it may repeat another entry";
 const REUSED: &str = "an entry with another date or amount has the same bank reference";
 const HIDDEN: &str = "an entry with the same bank reference did not show this transfer";
 const PART: &str = "it is part of a sum that was settled or reversed, so it may not be owed";
-const LOOK_ALIKE: &str = "another file had a transfer like it, under another bank reference";
 
 /// A transfer, with what the books know of it.
 #[derive(Clone)]
@@ -160,10 +159,11 @@ impl Book {
         let mut lump_sum = None;
         for (index, mut arrival) in (0u32..).zip(arrivals) {
             let item = self.item_name(id, entry, index);
-            if arrival.doubt.is_none()
-                && self.has_look_alike(entry, is_credit, &arrival.sighting)?
-            {
-                arrival.doubt = Some(LOOK_ALIKE);
+            if arrival.doubt.is_none() {
+                match self.tell_apart(entry, is_credit, &arrival.sighting)? {
+                    Some(repeats) => self.note_overtaken(repeats)?,
+                    None => arrival.doubt = Some(LOOK_ALIKE),
+                }
             }
             let fate = match is_credit {
                 true => self.credit(&item, &arrival)?,

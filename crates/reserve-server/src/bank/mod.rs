@@ -8,6 +8,7 @@ mod closings;
 mod credits;
 mod debits;
 mod incoming;
+mod look_alikes;
 mod lost_exports;
 mod lost_key;
 pub(crate) mod members;
@@ -17,6 +18,7 @@ mod recall;
 mod reversals;
 mod server;
 mod sightings;
+mod spent_credits;
 pub(crate) mod statement;
 pub(crate) mod teller;
 #[cfg(test)]

@@ -1,8 +1,8 @@
 //! Sets each reversal against the credit that it undoes, whichever of the two is imported first.
 //!
 //! If the two are certainly a pair, nobody gets that credit. If they only may be, the credit is listed.
-//! A credit that was made is undone by the keeper's own rule: only until its member has paid from
-//! their account. A reversal that finds no credit to undo stays open, and meets the next.
+//! Once its member has paid from their account, only a certain reversal undoes a credit: see `spent_credits.rs`.
+//! A reversal that finds no credit to undo stays open, and meets the next.
 
 use harbormint_bank::{
     Transfer,
@@ -10,11 +10,6 @@ use harbormint_bank::{
     sighting::{Likeness, Sighting},
 };
 use harbormint_protocol::{Account, Address, Amount};
-use harbormint_reserve::{
-    Adjustment,
-    Direction::{Credit, Debit},
-    Movement,
-};
 use rusqlite::Result;
 
 use super::{from_json, incoming::Arrival, json, long_code, refused};
@@ -34,13 +29,13 @@ pub(super) enum Meeting {
 pub(super) struct Candidate {
     pub likeness: Likeness,
     pub sighting: Sighting,
-    item: String,
+    pub item: String,
     /// Whether it is listed for another reversal, which may be its own.
     is_taken: bool,
     /// Whether it is listed as what may be a second sight of another.
     may_repeat: bool,
     /// Who has got it, and by which cause in the journal. `None` while it is listed or sent back.
-    holder: Option<(Account, &'static str)>,
+    pub holder: Option<(Account, &'static str)>,
 }
 
 impl Book {
@@ -129,11 +124,14 @@ impl Book {
         if let Some(outcome) = self.take_withheld(item, arrival, &credits, is_certain)? {
             return Ok(Some(outcome));
         }
+        let mut overtaken = Vec::new();
         // To undo what only repeats a credit would leave that credit with its member.
         if credits.iter().any(|it| it.may_repeat)
             && credits.iter().any(|it| it.holder.is_some() && it.likeness > Likeness::Amount)
         {
-            credits.retain(|it| !it.may_repeat);
+            let repeats = credits.extract_if(.., |it| it.may_repeat);
+            let listed = repeats.filter_map(|it| self.listed_repeat(&it.item).transpose());
+            overtaken = listed.collect::<Result<_>>()?;
             // If it is no repeat, this may be its reversal, which no later credit makes up for.
             self.open_reversal(item, &arrival.sighting, false)?;
         }
@@ -162,22 +160,30 @@ impl Book {
                     // Its true credit may be yet to come.
                     false => self.open_reversal(item, &arrival.sighting, false)?,
                 }
+                self.note_overtaken(overtaken)?;
                 return Ok(Some(outcome(owner(credit), is_certain)));
             }
         }
-        Ok(None)
+        let Some(credit) = credits.first().filter(|_| is_certain) else { return Ok(None) };
+        let taken = self.undo_spent(item, arrival, credit)?;
+        if taken.is_some() {
+            self.note_overtaken(overtaken)?;
+        }
+        Ok(taken)
     }
 
     /// Takes the keeper's word that the open reversal `item` undoes a credit of `member`.
     pub(super) fn assign_reversal(&mut self, item: &Item, member: Account) -> Result<Outcome> {
         let query = "SELECT sighting FROM bank_reversals WHERE item = ?";
-        let Some(sighting) = self.tables.read(query, [&item.id], from_json)? else {
+        let Some(sighting) = self.tables.read(query, [&item.id], from_json::<Sighting>)? else {
             return Ok(refused("it is a debit, and no reversal that waits for its credit"));
         };
+        let is_covered = self.tables.balance(member)? >= sighting.amount;
         for credit in self.credits_like(&sighting)? {
             let template = Item { id: credit.item.clone(), is_credit: true, ..item.clone() };
             if credit.holder.is_some_and(|it| it.0 == member)
-                && self.undo(&item.id, &credit, template, true)?
+                && is_covered
+                && self.undo_with(&credit, template, sighting.amount)?
             {
                 self.close_reversal(&item.id)?;
                 return self
@@ -185,7 +191,7 @@ impl Book {
                     .map(|()| Outcome::Done);
             }
         }
-        Ok(refused("that member has had no such credit, or has paid from their account since"))
+        Ok(refused("that member has had no such credit, or has paid so much that less is left"))
     }
 
     /// Sets the new credit `item` against the open reversals.
@@ -293,15 +299,9 @@ impl Book {
         is_certain: bool,
     ) -> Result<bool> {
         let (id, amount) = (&credit.item, credit.sighting.amount);
-        let transfer = Transfer { amount, ..template.transfer };
-        let template = Item { transfer, shown: Vec::new(), ..template };
-        let item = Item {
-            reason: REVERSED.into(),
-            may_repeat: Some(false),
-            ..self.item(id)?.unwrap_or(template)
-        };
+        let item = self.reversed_item(credit, template)?;
         let is_undone = match credit.holder {
-            Some((member, cause)) => self.debit_member(member, amount, (cause, id))?,
+            Some(_) => !self.has_paid_since(credit)? && self.debit_holder(credit, amount)?,
             None => self.tables.balance(self.suspense_account(id))? >= amount,
         };
         if !is_undone {
@@ -329,28 +329,17 @@ impl Book {
         self.tables.write(insert, [reversal, &withheld]).map(|()| true)
     }
 
-    /// Undoes the credit that has this `cause` under its own reference, so that the journal shows it for what it is.
-    fn debit_member(
-        &mut self,
-        account: Account,
-        amount: Amount,
-        cause: (&str, &str),
-    ) -> Result<bool> {
-        let credit = self.adjustment(Credit, account, amount, cause)?;
-        let line = self.tables.number(credit.id(&self.identity.public()).0)?;
-        let may = self.tables.last_transfer(account)? < line
-            && self.tables.balance(account)? >= amount
-            && self.tables.adjustments_with(credit.reference)?.len() == 1
-            && !self.is_mint(account);
-        if may {
-            self.make(&Movement::Adjustment(Adjustment { direction: Debit, ..credit }))?;
-        }
-        Ok(may)
+    /// The list's item for `credit`, once a reversal has met it.
+    pub(super) fn reversed_item(&self, credit: &Candidate, template: Item) -> Result<Item> {
+        let transfer = Transfer { amount: credit.sighting.amount, ..template.transfer };
+        let template = Item { transfer, shown: Vec::new(), ..template };
+        let item = self.item(&credit.item)?.unwrap_or(template);
+        Ok(Item { reason: REVERSED.into(), may_repeat: Some(false), ..item })
     }
 }
 
 /// What the list says of a reversal that has met its credit.
-fn outcome(member: Option<Account>, is_certain: bool) -> String {
+pub(super) fn outcome(member: Option<Account>, is_certain: bool) -> String {
     let credit = member.map_or("a credit".into(), |it| format!("a credit of {}", Address(it)));
     match is_certain {
         true => format!("it reverses {credit}, which is undone"),

@@ -5,19 +5,12 @@
 
 use harbormint_bank::{
     Entry, Party, Payout,
-    orders::Decision,
     sighting::{self, Sighting},
 };
-use rusqlite::{Result, Row, ToSql};
+use rusqlite::{Result, Row};
 
 use super::{from_json, incoming::Arrival, json};
 use crate::book::Book;
-
-/// How far two files may differ about a transfer's day. It spans Easter, and spares weekly payments.
-const DAYS_APART_MAX: i32 = 5;
-
-const OF_MEMBER: &str = "member IS ?2";
-const OF_PAYER: &str = "sighting ->> 'iban' = ?2";
 
 impl Book {
     pub(super) fn record_sighting(
@@ -81,52 +74,6 @@ impl Book {
             self.tables.write(update, (entry.file, &items[place]))?;
         }
         Ok(pairs.iter().map(|it| it.map(|place| items[place].clone())).collect())
-    }
-
-    /// Whether another file has shown what may be the same transfer.
-    pub(super) fn has_look_alike(
-        &self,
-        entry: &Entry,
-        is_credit: bool,
-        new: &Sighting,
-    ) -> Result<bool> {
-        let others = |amount: u64, condition: &str, value: &dyn ToSql| {
-            let mut query = self.tables.0.prepare_cached(&near(condition, &entry.date))?;
-            let values = (signed(amount, is_credit), value, entry.file, &entry.date);
-            let is_part = amount != new.amount.0;
-            let may_be = |row: &Row| {
-                let is_other = is_credit && self.is_booked_apart(entry, row)?;
-                Ok(!is_other && (is_part || from_json::<Sighting>(row)?.may_be(new)))
-            };
-            let mut matches = query.query_map(values, may_be)?;
-            matches.find(|it| !matches!(it, Ok(false))).unwrap_or(Ok(false))
-        };
-        let (amount, nobody) = (new.amount.0, None::<[u8; 32]>);
-        let of_member = |member: &dyn ToSql| others(amount, OF_MEMBER, member);
-        let of_payer = |iban: &dyn ToSql| others(amount, OF_PAYER, iban);
-        // One with no member is credited when that member enrols, so it needs as much care.
-        let is_seen = match new.member {
-            Some(member) if new.iban.is_empty() => of_member(&member.0)? || of_member(&nobody)?,
-            None if new.iban.is_empty() => of_payer(&"")? || of_member(&nobody)?,
-            _ => of_payer(&new.iban)? || of_payer(&"")?,
-        };
-        // The keeper may have given somebody the whole sum that this transfer is a part of.
-        let is_given = "member IS NULL AND EXISTS (SELECT 1 FROM bank_unmatched
-                        WHERE id = bank_sightings.item AND decision != ?2)";
-        let is_part = is_credit && entry.transfers.len() > 1;
-        Ok(is_seen || is_part && others(entry.amount.0, is_given, &json(&Decision::Dismiss))?)
-    }
-
-    /// Whether statements' balances have `entry` on one day, and the transfer in `row` of [`near`] on another.
-    ///
-    /// A notification may give a transfer another day, but a balance that includes it has fixed that.
-    fn is_booked_apart(&self, entry: &Entry, row: &Row) -> Result<bool> {
-        let (other, day) = (row.get_ref(1)?.as_blob()?, row.get_ref(2)?.as_str()?);
-        let query = "SELECT 1 FROM bank_stated WHERE id = ? AND is_in_balance";
-        Ok(entry.is_in_balance
-            && ![day, &entry.date].contains(&"")
-            && day != entry.date
-            && self.tables.0.prepare_cached(query)?.exists([other])?)
     }
 
     /// Whether the file of `entry` has shown another debit of `payout` than `debit`.
@@ -199,57 +146,10 @@ impl Book {
     }
 }
 
-/// The query for sightings of the amount `?1` that meet `condition`, in other files than `?3`, near the day `?4`.
-///
-/// An index leads to each near day, and two of its ranges skip the file's own rows. So the time does
-/// not grow with old transfers. One with no day is near to all.
-///
-/// The days are joined, since SQLite would build a table for `IN` in each call.
-fn near(condition: &str, day: &str) -> String {
-    let days = (-DAYS_APART_MAX..=DAYS_APART_MAX).map(|it| format!("(date(?4, '{it} days'))"));
-    let (days, is_near) = match day.is_empty() {
-        true => (String::new(), "?4 = ''"),
-        false => {
-            let days = Vec::from_iter(days).join(", ");
-            (format!("(VALUES (''), (?4), {days}) CROSS JOIN"), "date = column1")
-        }
-    };
-    let select =
-        format!("SELECT sighting, entry, date FROM {days} bank_sightings WHERE amount = ?1");
-    ['<', '>']
-        .map(|side| format!("{select} AND {condition} AND {is_near} AND report {side} ?3"))
-        .join(" UNION ALL ")
-}
-
-fn signed(amount: u64, is_credit: bool) -> i64 {
+pub(super) fn signed(amount: u64, is_credit: bool) -> i64 {
     amount.cast_signed() * if is_credit { 1 } else { -1 }
 }
 
 fn with_item(row: &Row) -> Result<(Sighting, String)> {
     Ok((from_json(row)?, row.get(1)?))
-}
-
-#[cfg(test)]
-mod tests {
-    use rusqlite::{Connection, StatementStatus};
-
-    use super::*;
-
-    #[test]
-    fn the_search_for_a_look_alike_passes_no_old_transfer_and_none_of_its_own_file() {
-        let database = Connection::open_in_memory().unwrap();
-        database.execute_batch(crate::bank::SCHEMA).unwrap();
-        for number in 0..2000 {
-            let (file, day) = [([1u8], "2027-01-05"), ([2], "2027-04-06")][number % 2];
-            let insert =
-                r#"INSERT INTO bank_sightings VALUES (?, x'', ?, ?, 50, NULL, '{"iban":""}')"#;
-            database.execute(insert, (number.to_string(), file, day)).unwrap();
-        }
-        for (condition, value) in [(OF_MEMBER, None), (OF_PAYER, Some(""))] {
-            let mut query = database.prepare(&near(condition, "2027-04-06")).unwrap();
-            assert!(!query.exists((50, value, [2u8], "2027-04-06")).unwrap());
-            assert!(query.get_status(StatementStatus::VmStep) < 1000, "{condition}");
-            assert!(query.exists((50, value, [2u8], "2027-01-10")).unwrap());
-        }
-    }
 }

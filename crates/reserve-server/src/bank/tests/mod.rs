@@ -1,3 +1,4 @@
+mod equal_credits;
 mod fuzz;
 mod history;
 mod two_readings;

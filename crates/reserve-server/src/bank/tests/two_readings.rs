@@ -3,7 +3,7 @@
 use super::{history::statement, *};
 
 /// A debit has a minus, and a reference that begins with `R` is a reversal's.
-fn entry(day: u32, reference: &str, euros: i32, details: &str) -> String {
+pub fn entry(day: u32, reference: &str, euros: i32, details: &str) -> String {
     let way = if euros < 0 { "DBIT" } else { "CRDT" };
     format!(
         "<Ntry><Amt Ccy='EUR'>{}</Amt><CdtDbtInd>{way}</CdtDbtInd><RvslInd>{}</RvslInd><Sts>BOOK</Sts>\
@@ -14,40 +14,40 @@ fn entry(day: u32, reference: &str, euros: i32, details: &str) -> String {
     )
 }
 
-fn transfer(euros: u32, id: &str, text: &str) -> String {
+pub fn transfer(euros: u32, id: &str, text: &str) -> String {
     format!(
         "<TxDtls><Refs><EndToEndId>{id}</EndToEndId></Refs><Amt Ccy='EUR'>{euros}</Amt>\
          <RmtInf><Ustrd>{text}</Ustrd></RmtInf></TxDtls>"
     )
 }
 
-fn state(book: &mut Book, entries: &str) {
+pub fn state(book: &mut Book, entries: &str) {
     import(book, &statement(entries));
 }
 
-fn notify(book: &mut Book, entries: &str) {
+pub fn notify(book: &mut Book, entries: &str) {
     let file = statement(entries).replace("BkToCstmrStmt", "BkToCstmrDbtCdtNtfctn");
     import(book, &file.replace("Stmt>", "Ntfctn>"));
 }
 
-fn held(book: &Book) -> u64 {
+pub fn held(book: &Book) -> u64 {
     book.tables.balance(MEMBER).unwrap().0 / 100
 }
 
 /// The euros of each credit that is listed.
-fn listed(book: &Book) -> Vec<u64> {
+pub fn listed(book: &Book) -> Vec<u64> {
     let credits = book.undecided().unwrap().into_iter().filter(|it| it.is_credit);
     credits.map(|it| it.transfer.amount.0 / 100).collect()
 }
 
-fn dismiss(book: &mut Book, are_credits: bool) {
+pub fn dismiss(book: &mut Book, are_credits: bool) {
     for item in book.undecided().unwrap().iter().filter(|it| it.is_credit == are_credits) {
         book.settle(&item.id, Decision::Dismiss).unwrap();
     }
 }
 
 /// A book, its member's reference, and that member's transfer of 50.
-fn enrolled() -> (Book, String, String) {
+pub fn enrolled() -> (Book, String, String) {
     let mut book = new_book();
     book.enrol(MEMBER, None).unwrap();
     let reference = book.reference_of(MEMBER);
@@ -287,19 +287,4 @@ fn a_dismissed_payout_of_a_lost_key_takes_no_later_send_back() {
     let item = book.undecided().unwrap().remove(0);
     book.settle(&item.id, Decision::SendBack).unwrap();
     assert_eq!(export(&mut book, "a", &[]).len(), 1);
-}
-
-#[test]
-fn a_reversal_leaves_an_equal_credit_alone_that_a_notification_has_named_otherwise() {
-    harbormint_known_bug::fails(1081, "Monday's credit is undone", || {
-        let balances = |opening, closing, day| {
-            history::balance("OPBD", opening, day) + &history::balance("CLBD", closing, day)
-        };
-        let (mut book, _, paid) = enrolled();
-        notify(&mut book, &entry(4, "N", 50, &paid));
-        state(&mut book, &(balances("0", "50", "2027-01-04") + &entry(4, "A", 50, &paid)));
-        let wednesday = entry(6, "B", 50, &paid) + &entry(6, "R", -50, &paid);
-        state(&mut book, &(balances("50", "50", "2027-01-06") + &wednesday));
-        assert!(held(&book) == 50, "Monday's credit is undone");
-    });
 }
