@@ -159,7 +159,9 @@ impl Command {
             Self::Export { name, .. } => return session.export(name).await,
             Self::ResumeExports { files, .. } => {
                 session.recall(files).await?;
-                (Order::ResumeExports, "The reserve knows its exports, and can export again.")
+                session.send(Order::ResumeExports).await?;
+                say("The reserve knows its exports, and can export again.")?;
+                return session.books().await?.is_successor.then_some(BY_SUMS).map_or(Ok(()), say);
             }
             Self::Reconcile(it) => return session.reconcile(&it.file).await,
             Self::Bank { iban, name, .. } => {
@@ -202,6 +204,10 @@ impl Command {
         }
     }
 }
+
+const BY_SUMS: &str = "Payouts of the lost key were set against old cash-out addresses by their sums alone. \
+    One that came from a member's own account may thus have taken another's waiting cash-out. For each \
+    such payout in your records, run `harbormint reserve assign ID THEIR-ADDRESS --from-records`.";
 
 impl Session<'_> {
     async fn send(&self, order: Order) -> Result<Outcome> {

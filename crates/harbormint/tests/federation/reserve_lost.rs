@@ -159,3 +159,37 @@ fn a_new_reserve_takes_a_true_export_whose_sum_a_statement_has_shown_under_its_i
         assert_eq!(office.keeper("unmatched").trim(), "Unmatched: 0.");
     });
 }
+
+#[test]
+fn a_waiting_cash_out_that_was_taken_for_anothers_payout_is_named_and_given_back() {
+    with_charter(4, euros, async |local, member| {
+        let office @ Office { shell, address, .. } = &Office::open(local);
+        office.keeper(&format!("credit {address} 150.00"));
+        shell.wallet("ada", "deposit 100.00").unwrap();
+        let cash_out =
+            |more: &str| shell.wallet("ada", &format!("cash-out 50.00 --to {THEIRS} {more}"));
+        cash_out("--name Paid --from-account").unwrap();
+        office.export("monday");
+        let id = listed(office, "\"Paid\"");
+        cash_out("--name Waiting").unwrap();
+
+        take_over(local, office, Address(member.federation.account()));
+        wait_until(|| office.keeper("unmatched").contains("holds 50.00"));
+        let old = listed(office, "holds 50.00");
+        assert!(office.keeper("resume-exports monday.xml").contains("by their sums alone"));
+        let refusal = office.refused(&format!("assign {old} {address}"));
+        assert!(refusal.contains(&format!("debited for {id} to \"Paid\"")), "{refusal}");
+
+        let reassign = format!("assign {id} {address} --from-records");
+        assert!(office.refused(&reassign).contains("cannot cover"));
+        office.keeper(&format!("credit {address} 60.00 --from-records --reference rest"));
+        assert!(office.refused(&format!("assign {id} {address}")).contains("--from-records"));
+        for _ in 0..2 {
+            office.keeper(&reassign);
+            office.keeper("resume-exports monday.xml");
+        }
+        assert_eq!((office.balance(), listed(office, "holds 50.00")), (1000, old.clone()));
+        office.keeper(&format!("assign {old} {address}"));
+        assert_eq!(office.balance(), 6000);
+    });
+}

@@ -12,7 +12,10 @@ use harbormint_bank::{
     pain,
 };
 use harbormint_protocol::{Account, Amount};
-use harbormint_reserve::{Direction::Debit, Holding, Movement};
+use harbormint_reserve::{
+    Direction::{Credit, Debit},
+    Holding, Movement,
+};
 use rusqlite::Result;
 
 use super::{
@@ -172,8 +175,13 @@ impl Book {
         };
         Ok(Some(match (source.map(Account), decision) {
             (Some(source), Decision::Assign(account)) if source == account => Outcome::Done,
-            (Some(_), _) => refused("an account is debited for that payout already"),
-            (None, _) if state == State::Cancelled => refused("that payout is cancelled"),
+            _ if state == State::Cancelled => refused("that payout is cancelled"),
+            (Some(source), Decision::Assign(account)) if is_replay => {
+                self.debit_instead(&payout, source, account)?
+            }
+            (Some(_), _) => refused(
+                "an account is debited for that payout already. If it is the wrong one, `assign` the right one with --from-records",
+            ),
             (None, Decision::Dismiss) => {
                 self.tables
                     .write("UPDATE bank_inherited SET is_dismissed = 1 WHERE id = ?", [id])?;
@@ -194,6 +202,24 @@ impl Book {
         }))
     }
 
+    /// Gives `wrong` back what it was debited for `payout`, and debits `right`.
+    fn debit_instead(
+        &mut self,
+        payout: &Payout,
+        wrong: Account,
+        right: Account,
+    ) -> Result<Outcome> {
+        if self.is_mint(right) || self.tables.balance(right)? < payout.amount {
+            return Ok(refused("that account cannot cover it"));
+        }
+        // The journal's length makes the cause new, also if the keeper changes their mind again.
+        let name = format!("{} after line {}", payout.id, self.tables.length());
+        self.post(Debit, right, payout.amount, ("reassigned", &name))?;
+        self.post(Credit, wrong, payout.amount, ("reassigned", &name))?;
+        let update = "UPDATE bank_inherited SET source = ? WHERE id = ?";
+        self.tables.write(update, (right.0, &payout.id)).map(|()| Outcome::Done)
+    }
+
     /// The account that a cancelled payout goes back to, unless none was debited for it.
     pub(super) fn debited_for(&self, payout: &Payout) -> Result<Option<Account>> {
         let query = "SELECT source FROM bank_inherited WHERE id = ?";
@@ -206,9 +232,19 @@ impl Book {
     pub(super) fn release(&mut self, address: Account, member: Account) -> Result<Outcome> {
         self.cover_cash_outs()?;
         if self.without_payee(usize::MAX)?.iter().all(|it| it.0 != address) {
-            return Ok(refused(
-                "nothing waits at that address for an IBAN that the reserve has lost",
-            ));
+            let query = "SELECT payout FROM bank_inherited JOIN bank_payouts USING (id)
+                         WHERE source = ? AND state != 'cancelled' LIMIT 10";
+            let told = |Payout { id, payee, .. }| {
+                format!(
+                    ". It is debited for {id} to {:?} {}. If that was somebody else's, `assign` it to their account with --from-records",
+                    payee.name, payee.iban
+                )
+            };
+            let debits =
+                String::from_iter(self.json_rows(query, [address.0])?.into_iter().map(told));
+            return Ok(Outcome::Refused(format!(
+                "nothing waits at that address for an IBAN that the reserve has lost{debits}"
+            )));
         }
         if self.is_mint(member) || member == address {
             return Ok(refused("that is no member's account"));

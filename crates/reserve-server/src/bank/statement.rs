@@ -77,6 +77,7 @@ impl Book {
                     format!("{name}{}", self.payout(&name)?.map(to).unwrap_or_default()),
                 )
             }
+            ("reassigned", _) => ("payout debited to another account", name),
             ("cancelled", _) => ("payout cancelled", name),
             ("recalled", _) => ("cash taken back from the counter", String::new()),
             (_, Direction::Credit) => ("credit by hand", name),
