@@ -53,6 +53,26 @@ test("a deposit that a former roster has attested is attested anew", async (t) =
   assert.deepEqual([rejected > 0, await phone.spendable()], [true, 800n]);
 });
 
+test("a deposit that a former roster has accepted is collected, if nobody can attest it", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(500n);
+  await world.run(phone.wallet.faucet(300n));
+  phone.network = async (call) => {
+    if (call.url.endsWith("/submit")) await SOUND(call);
+    return without(/submit/)(call);
+  };
+  const pending = await world.run(phone.wallet.deposit(300n));
+  assert.equal(pending.status, "pending");
+  world.mint.replace(0);
+  phone.network = async (call) => {
+    const inputs = call.url.endsWith("/submit") && decode(Request, call.body as Uint8Array).inputs;
+    if (inputs && inputs.kind === "deposit") return rejection(Code.unattestedDeposit);
+    return without(/attest/)(call);
+  };
+  assert.equal((await world.run(phone.wallet.finish(pending))).status, "done");
+  assert.equal(await phone.spendable(), 800n);
+});
+
 test("a wallet drops an addition that a restart has lost, and pays again", async (t) => {
   const world = new Simulation(t);
   const phone = await world.member(500n);

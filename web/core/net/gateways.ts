@@ -74,6 +74,7 @@ export class Gateways {
   ): Promise<Accepted<Notes> | { conflict: number }> {
     const { inputs, terms } = request;
     const summary = { inputsDigest: inputsDigest(inputs), terms };
+    let isAccepted = false;
     const call: Call<Accepted<Notes> | { conflict: number }> = {
       path: "/submit",
       body: Request.write(request),
@@ -87,11 +88,18 @@ export class Gateways {
         if (code === undefined) return this.#follow(fetch);
         if (code !== Code.unattestedDeposit || inputs.kind !== "deposit") return;
         await this.#follow(fetch);
+        // If it was accepted already, a new reserve may leave nobody able to attest it again.
+        const [record] = await this.records([terms.tag]);
+        if (record?.acceptance.id === requestId(this.mint.id, summary)) {
+          [isAccepted, call.path, call.body] = [true, "/collect", Summary.write(summary)];
+          return;
+        }
         const { fact } = inputs.value;
         const value = this.#attested(fact, await fetch(attestation(fact)));
         call.body = Request.write({ ...request, inputs: { kind: "deposit", value } });
       },
       verify: async (bytes) => {
+        if (isAccepted) return this.#accepted(summary, decode(Issued, bytes), open);
         const answer = decode(Answer, bytes);
         if (answer.kind === "issued") return this.#accepted(summary, answer.value, open);
         verifyRefusal(this.mint.roster, answer.value, requestId(this.mint.id, summary));

@@ -61,24 +61,30 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     }
 
     /// `request`, with its deposit attested anew if a former roster has done that. Its id stays.
+    ///
+    /// `None` if it was accepted already. Nobody may be able to attest that again, since the reserve may have been replaced.
     pub(super) async fn for_this_roster(
         &self,
         mint: &M,
         request: &Arc<Request>,
         attempt: Attempt,
-    ) -> Result<Arc<Request>, Miss> {
-        let Inputs::Deposit(attested) = &request.inputs else { return Ok(request.clone()) };
+    ) -> Result<Option<Arc<Request>>, Miss> {
+        let Inputs::Deposit(attested) = &request.inputs else { return Ok(Some(request.clone())) };
         if attempt == Attempt::Later {
             _ = mint.follow_amendments(&self.federation).await;
         }
         if self.federation.roster_number() == 0 || attested.verify(&self.federation) {
-            return Ok(request.clone());
+            return Ok(Some(request.clone()));
+        }
+        let record = self.look_up(mint, &[request.terms.tag], None).await?.pop().flatten();
+        if record.is_some_and(|it| it.acceptance.id == request.summary().id(self.federation.id())) {
+            return Ok(None);
         }
         let anew = mint.attest_deposit(attested.fact.transfer).await.map_err(Miss::of_pausable)?;
         let inputs = self
             .believe(mint, (anew.fact == attested.fact).then_some(Inputs::Deposit(anew)))
             .await?;
-        Ok(Arc::new(Request { inputs, ..Request::clone(request) }))
+        Ok(Some(Arc::new(Request { inputs, ..Request::clone(request) })))
     }
 
     /// A route that shows records in these keysets must show the keysets too.

@@ -247,8 +247,10 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     ) -> Result<Answer, Error> {
         let (check, request) = (&check, &Arc::new(request.clone()));
         let answer = self.mint.ask_counting(self.timeout, |mint, attempt| async move {
-            let attested = self.for_this_roster(mint, request, attempt).await?;
-            let answer = mint.submit_as(attested, attempt).await;
+            let answer = match self.for_this_roster(mint, request, attempt).await? {
+                Some(attested) => mint.submit_as(attested, attempt).await,
+                None => mint.collect(request.summary()).await.map(Answer::Issued),
+            };
             // A signed restart may have lost the keyset.
             if answer.as_ref().is_err_and(|it| it.code() == Rejection::UnknownKeyset.code()) {
                 _ = mint.follow_amendments(&self.federation).await;
