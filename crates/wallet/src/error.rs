@@ -55,6 +55,11 @@ pub enum Error {
     #[error("this request is not paid again: operation {} has paid it, or may yet", .0.number)]
     PaidBefore(Box<Operation>),
     #[error(
+        "nothing more is paid: operation {} is the same payment, and its result may never have been shown",
+        .0.number
+    )]
+    Unshown(Box<Operation>),
+    #[error(
         "another device has used your 12 words, so the wallet must ask the mint which of its notes are \
          left before it pays. Try again online"
     )]
@@ -178,7 +183,7 @@ impl Error {
             Self::BadList(_) => 737,
             Self::CashOut(_) => 739,
             Self::Expired => 730,
-            Self::PaidBefore(_) => 731,
+            Self::PaidBefore(_) | Self::Unshown(_) => 731,
             Self::ShopRefused(_) => 732,
             Self::NoProof(_) | Self::FalseProof => 734,
             Self::Underpaid { .. } => 735,

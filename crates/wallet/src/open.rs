@@ -123,6 +123,7 @@ fn load(store: Store, folder: &Path) -> Result<Wallet, Error> {
         spending: Default::default(),
         finishing: Default::default(),
         pages: Default::default(),
+        to_show: None,
     };
     wallet.hold_furthest_receipt();
     Ok(wallet)

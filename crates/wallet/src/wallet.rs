@@ -8,7 +8,7 @@ use harbormint_protocol::{
 use tokio::sync::Mutex;
 
 use crate::{
-    Error, GenuineToken, Keys, Kind, Operation, Seed, Status, WordsError, Written,
+    Error, GenuineToken, Keys, Kind, Operation, Recipient, Seed, Status, WordsError, Written,
     limits::AMOUNT_MAX,
     operations::{gather::Fit, keyed::Purpose, pages::Pages},
     plan::{
@@ -30,6 +30,8 @@ pub struct Wallet {
     /// The same for each operation that several calls may be finishing.
     pub(crate) finishing: parking_lot::Mutex<BTreeMap<u64, Arc<Mutex<()>>>>,
     pub(crate) pages: parking_lot::Mutex<Pages>,
+    /// The payment that the caller is about to make, and then to show.
+    pub(crate) to_show: Option<(Recipient, Amount)>,
 }
 
 /// What a wallet holds. No money is counted twice.
@@ -220,7 +222,12 @@ impl Wallet {
     ) -> Result<Written, Error> {
         let mut prepared = None;
         let begun = self.begin_several(|| {
-            self.add(kind, amount, prepare).inspect(|operation| prepared = Some(operation.number))
+            let operation = self.add(kind, amount, prepare)?;
+            if self.is_to_show(&operation) {
+                self.store.add_unshown(operation.number)?;
+            }
+            prepared = Some(operation.number);
+            Ok(operation)
         });
         match (begun, prepared) {
             (Ok(operation), _) => Ok(Written::Saved(operation)),

@@ -295,6 +295,18 @@ impl Action {
         })
     }
 
+    /// Whom it pays, if it has no key by which a repeat could be known.
+    pub fn unkeyed(&self) -> Result<Option<Recipient>, Error> {
+        Ok(match self {
+            Self::Send { key: None, .. } => Some(Recipient::Bearer),
+            Self::Lock { key: None, to, .. } => Some(Recipient::Payee(to.parse()?)),
+            Self::Redeem { key: None, to: Some(to), .. } | Self::Transfer { to, .. } => {
+                Some(Recipient::Reserve(Destination::Account(to.parse::<Address>()?.0)))
+            }
+            _ => None,
+        })
+    }
+
     /// Whether it is one payment with a key, and so may be the repeat of one that is made.
     pub fn has_key(&self) -> bool {
         matches!(self, Self::CashOut(CashOut { key: Some(_), .. }))

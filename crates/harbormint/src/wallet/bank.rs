@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use harbormint_protocol::{Address, Amount, Unit};
 use harbormint_reserve::{BankAccount, Enrolled, HttpReserve};
-use harbormint_wallet::{Error, Network, Route, Wallet};
+use harbormint_wallet::{Error, Kind, Network, Route, Wallet};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
@@ -95,10 +95,18 @@ fn epc_code(to: &BankAccount, reference: &str, amount: Amount, unit: &Unit) -> O
 }
 
 impl Visit<'_> {
-    /// Adds what waits at the counter, if the reserve has told this wallet that address.
-    pub async fn with_waiting_cash(&self, mut report: Report) -> Result<Report, Error> {
-        let Some(Enrolled { counter, .. }) = self.wallet.enrolled(None)? else { return Ok(report) };
-        let line = match self.network.reserve_balances(&[Address(counter)]).await {
+    /// Adds what waits at the counter. The reserve is asked for that address only if another device may have paid it.
+    pub async fn with_waiting_cash(&self, mut report: Report, all: bool) -> Result<Report, Error> {
+        let (wallet, network) = (&self.wallet, &self.network);
+        let is_restored =
+            wallet.operation(1)?.is_some_and(|it| matches!(it.kind, Kind::Restore(_)));
+        let enrolled = match wallet.enrolled(None)? {
+            Some(enrolled) => Ok(enrolled),
+            None if all || is_restored => wallet.enrol(network, None).await,
+            None => return Ok(report),
+        };
+        let held = async { network.reserve_balances(&[Address(enrolled?.counter)]).await };
+        let line = match held.await {
             Ok(held) if held[0] == Amount::ZERO => return Ok(report),
             Ok(held) => {
                 report.json["at_the_counter"] = json!(held[0]);

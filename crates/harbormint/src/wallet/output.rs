@@ -7,7 +7,7 @@ use std::{
 };
 
 use harbormint_protocol::{NoteFee, WindDown};
-use harbormint_wallet::{Error, Operation, quote_large_numbers};
+use harbormint_wallet::{Error, Operation, Wallet, quote_large_numbers};
 use serde_json::{Value, json};
 
 use super::{
@@ -36,6 +36,8 @@ pub struct News {
     pub was_copy: bool,
     pub needs_backup: bool,
     pub wind_down: Option<WindDown>,
+    /// The payment that its outcome shows. The wallet stays locked until that is printed and recorded.
+    pub shown: Option<(Wallet, u64)>,
 }
 
 impl News {
@@ -138,6 +140,10 @@ pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> Exit
     }
     if !as_json || printed.is_err() {
         tell(&aside);
+    }
+    if let (Ok(()), Some((wallet, number))) = (&printed, &news.shown) {
+        // If this fails, an equal payment is refused, and says what to do.
+        let _ = wallet.note_shown(*number);
     }
     match ending {
         Ending::Unfinished => UNFINISHED.into(),

@@ -111,6 +111,20 @@ pub fn error(error: &Error) -> Report {
         Error::Repeated(first) | Error::PaidBefore(first) => {
             report.json["operation"] = operation_json(first)
         }
+        Error::Unshown(first) => {
+            // Whoever hears "failed" pays again.
+            (report.json["operation"], report.ending) = (operation_json(first), Ending::Unfinished);
+            let next = match first.kind {
+                Kind::Send | Kind::Lock(_) => {
+                    format!(
+                        "`harbormint wallet token {}` prints its token. After that",
+                        first.number
+                    )
+                }
+                _ => "`harbormint wallet history` shows how far it has come. From now on".into(),
+            };
+            report = report.adding(&format!("{next}, this command makes a second payment."));
+        }
         Error::Preparing(Failure::Spent { .. }) => report = report.adding(COPY_IN_USE),
         Error::OtherAddress => report = report.adding("Give it to `harbormint wallet recover`."),
         _ => {}

@@ -73,8 +73,22 @@ impl Visit<'_> {
         self.news.wind_down = self.wallet.wind_down();
         self.news.needs_backup =
             action.asks_for_backup() && matches!(self.wallet.is_backed_up(), Ok(false));
+        let shown = self.shown_by(action, &outcome);
         self.network.close().await;
+        self.news.shown = shown.map(|number| (self.wallet, number));
         outcome
+    }
+
+    /// The payment that the member will have had once `outcome` is printed.
+    fn shown_by(&self, action: &Action, outcome: &Result<Report, Error>) -> Option<u64> {
+        let has_token = outcome.as_ref().is_ok_and(|it| it.json["token"].is_string());
+        if let Action::Token { number, .. } = *action {
+            return has_token.then_some(number);
+        }
+        let payment = self.wallet.unshown().ok()??;
+        let is_told = outcome.is_ok() || matches!(outcome, Err(Error::Unshown(_)));
+        let needs_token = matches!(payment.kind, Kind::Send | Kind::Lock(_));
+        (if needs_token { has_token } else { is_told }).then_some(payment.number)
     }
 
     /// The request that the command has waited for, and what its token claims to be worth.
@@ -242,6 +256,9 @@ impl Visit<'_> {
             if is_repeat.transpose()? != Some(true) {
                 self.wallet.refuse_stranding(&self.network, &self.proxy, to.parse()?).await?;
             }
+        }
+        if let Some(to) = action.unkeyed()? {
+            self.wallet.refuse_unshown(to, self.amount)?;
         }
         let (amount, as_offline) = (self.amount, |amount| self.pays_as_offline(amount));
         let proposal = Proposal::of(action, amount, &self.wallet, &self.proxy, as_offline);
@@ -444,7 +461,7 @@ impl Visit<'_> {
         }
         let is_answered = held.is_ok();
         let report = report::account(&self.wallet, &accounts, held, all)?;
-        if is_answered { self.with_waiting_cash(report).await } else { Ok(report) }
+        if is_answered { self.with_waiting_cash(report, all).await } else { Ok(report) }
     }
 
     async fn check_payment(&mut self, payment: &str) -> Result<Report, Error> {

@@ -12,7 +12,7 @@ fn a_payment_that_is_repeated_with_no_key_is_a_second_one_and_the_history_has_bo
     let to = bob.succeeds("address")["address"].take();
     let number = |paid: Value| paid["operation"]["number"].as_u64().unwrap();
     for command in ["send 30".into(), format!("lock 30 --to {}", to.as_str().unwrap())] {
-        // Nobody reads these tokens, as after a kill.
+        // These tokens are printed, and nobody reads them.
         let numbers = [(); 2].map(|()| number(alice.succeeds(&command)));
         assert!(numbers[0] != numbers[1]);
         for number in numbers {
@@ -56,16 +56,4 @@ fn a_payer_can_prove_that_the_payee_has_taken_an_offline_payment() {
     harbormint_known_bug::fails(1656, "she has no proof", || {
         assert!(proof.status.success(), "she has no proof");
     });
-}
-
-#[test]
-fn a_payment_whose_token_could_not_be_shown_is_not_made_again_by_a_repeat() {
-    let folder = tempfile::tempdir().unwrap();
-    let local = federation(folder.path());
-    let alice = Member::funded(&local, folder.path());
-    let full = fs::File::options().write(true).open("/dev/full").unwrap();
-    alice.command("send 30").stdout(full).status().unwrap();
-    alice.command("send 30").output().unwrap();
-    let left = alice.succeeds("balance")["balance"]["spendable"].take();
-    harbormint_known_bug::fails(1655, "she has 940", || assert!(left == 970, "she has {left}"));
 }

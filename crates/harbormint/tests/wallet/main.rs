@@ -7,6 +7,7 @@ mod backups;
 mod connections;
 mod days;
 mod limits;
+mod lost_answers;
 mod mishaps;
 mod moves;
 mod payroll_gaps;
@@ -25,6 +26,7 @@ mod shops;
 mod slow_mint;
 mod terminals;
 mod tills;
+mod unshown;
 
 use std::{
     fs,

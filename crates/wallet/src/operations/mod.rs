@@ -46,4 +46,5 @@ pub(crate) mod slots;
 pub(crate) mod successor;
 pub(crate) mod tagged;
 pub(crate) mod together;
+mod unshown;
 pub(crate) mod void_notes;

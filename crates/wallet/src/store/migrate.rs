@@ -79,6 +79,7 @@ const FROM_10_TO_11: &str = "
     CREATE TABLE findings (leaps INTEGER NOT NULL, page BLOB NOT NULL, hash BLOB NOT NULL) STRICT;
     CREATE TABLE uncollected_locks (id BLOB PRIMARY KEY, operation INTEGER NOT NULL) STRICT;
     CREATE TABLE cash_outs (payee TEXT PRIMARY KEY, account BLOB NOT NULL, enrolled TEXT NOT NULL, is_waiting INTEGER NOT NULL) STRICT;
+    CREATE TABLE unshown (operation INTEGER PRIMARY KEY) STRICT;
 ";
 /// Of the balance, or failing that of an unclaimed token.
 const OLDEST_NOTE_5: &str =

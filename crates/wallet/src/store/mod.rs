@@ -8,6 +8,7 @@ mod migrate;
 mod notes;
 mod operations;
 mod requests;
+mod unshown;
 
 use std::{
     ffi::OsString,
@@ -95,7 +96,10 @@ impl Store {
                 store.transact(|| store.migrate(old))?;
                 store.remove_old_anchors();
             }
-            VERSION => store.remove_old_anchors(),
+            VERSION => {
+                store.connection.lock().execute_batch(unshown::SCHEMA)?;
+                store.remove_old_anchors();
+            }
             _ => {}
         }
         Ok(store)

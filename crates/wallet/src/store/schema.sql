@@ -165,3 +165,6 @@ CREATE TABLE uncollected_locks (id BLOB PRIMARY KEY, operation INTEGER NOT NULL)
 -- The member's cash-out addresses. Each has its payee as it was typed, and the reserve's answer, as JSON.
 -- One is waiting if it was paid to, and has not been seen empty since.
 CREATE TABLE cash_outs (payee TEXT PRIMARY KEY, account BLOB NOT NULL, enrolled TEXT NOT NULL, is_waiting INTEGER NOT NULL) STRICT;
+
+-- The payments with no key whose result may never have reached the member.
+CREATE TABLE unshown (operation INTEGER PRIMARY KEY) STRICT;
