@@ -19,6 +19,9 @@ use crate::{
 /// With a guardian's ballots, the id of the amendment that its ledger has carried, and that is no link yet.
 pub const CARRIED_HEADER: &str = "harbormint-carried";
 
+/// With them too, the Unix time at which the keys of a rotation were announced, until they are in use.
+pub const ANNOUNCED_HEADER: &str = "harbormint-announced";
+
 /// How long the last guardians of a closed mint may take, before the reserve is asked in their place.
 const GRACE: Duration = Duration::from_secs(1);
 /// How long a guardian may take to state its head. Whoever waits has other guardians to hear in the time left.

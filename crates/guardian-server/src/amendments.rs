@@ -11,7 +11,9 @@ use axum::{
     routing::{get, post},
 };
 use commonware_runtime::{Clock, Spawner};
-use harbormint_client::amendments::{CARRIED_HEADER, eras, follow, follow_mint, show_signpost};
+use harbormint_client::amendments::{
+    ANNOUNCED_HEADER, CARRIED_HEADER, eras, follow, follow_mint, show_signpost,
+};
 use harbormint_protocol::{
     Ballot, Federation, Petition, Signpost, decode, encode, limits::AMENDMENT_BYTES_MAX, price,
 };
@@ -57,7 +59,9 @@ pub(super) fn pages(federation: Arc<Federation>, controls: &Controls) -> Router 
             let handed_in = ballots.handed_in();
             let carried = ledger.carried.as_ref().map(|it| it.amendment.id().to_string());
             let ballots = [&ledger.ballots, &handed_in].map(|all| Vec::from_iter(all.values()));
-            (carried.map(|id| [(CARRIED_HEADER, id)]), encode(&ballots))
+            let announced = crate::dashboard::amendments::announced_s(&ledger);
+            let announced = announced.map(|it| [(ANNOUNCED_HEADER, it.to_string())]);
+            (carried.map(|id| [(CARRIED_HEADER, id)]), announced, encode(&ballots))
         })
     };
     let shown = controls.monitor().clone();

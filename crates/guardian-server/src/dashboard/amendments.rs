@@ -17,26 +17,36 @@ pub(super) fn pending(federation: &Federation, amendments: &Amendments) -> Vec<S
         )
     });
     let rotating = amendments.rotations.current.iter().map(|it| rotation(federation, it));
-    let all = waiting.chain(rotating).chain(fees_in_words(federation, amendments)).collect();
+    let fees = fees_in_words(federation, amendments, announced_s(amendments));
+    let all = waiting.chain(rotating).chain(fees).collect();
     Unit::show_on_this_thread(None);
     all
 }
 
+/// When the keys that wait for their notice to end were announced.
+pub(crate) fn announced_s(amendments: &Amendments) -> Option<u64> {
+    let rotation = amendments.rotations.current.as_ref()?;
+    matches!(rotation.stage, Stage::Announced(_)).then_some(rotation.since_s)
+}
+
 /// Which fee is charged now, and from when the next one is, unless the mint has never had one.
-pub fn fees_in_words(federation: &Federation, amendments: &Amendments) -> Option<String> {
+pub fn fees_in_words(
+    federation: &Federation,
+    amendments: &Amendments,
+    announced_s: Option<u64>,
+) -> Option<String> {
     let now = federation.active_keyset().note_fee().0;
     let changes = amendments.chain.0.iter().rev().map(|link| &link.amendment);
     let is_activation = |it: &Change| matches!(it, Change::ActivateKeyset(_));
     let mut since_activation = changes.take_while(|it| !it.changes.iter().any(is_activation));
     let next = since_activation.find_map(|it| it.rotation()).map(|terms| {
         let notice = Duration::from_secs(terms.notice_s.into());
-        // Only a guardian's own ledger has the time of the announcement.
-        let from = match &amendments.rotations.current {
-            Some(Rotation { stage: Stage::Announced(_), since_s, .. }) => {
-                let end = UNIX_EPOCH + Duration::from_secs(*since_s) + notice;
+        let from = match announced_s {
+            Some(since_s) => {
+                let end = UNIX_EPOCH + Duration::from_secs(since_s) + notice;
                 humantime::format_rfc3339_seconds(end).to_string()
             }
-            _ => format!("{} after the new keys are made", humantime::format_duration(notice)),
+            None => format!("{} after the new keys are made", humantime::format_duration(notice)),
         };
         format!(" It is {} from {from}.", terms.note_fee.0)
     });

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures::{FutureExt as _, StreamExt, future::ready, stream::FuturesUnordered};
-use harbormint_client::amendments::{CARRIED_HEADER, follow_guardians};
+use harbormint_client::amendments::{ANNOUNCED_HEADER, CARRIED_HEADER, follow_guardians};
 use harbormint_ledger::Amendments;
 use harbormint_protocol::{
     Amendment, Ballot, Digest, Federation, Guardian, GuardianId, decode, encode,
@@ -29,10 +29,11 @@ struct Page {
     ordered: Vec<Ballot>,
     handed_in: Vec<Ballot>,
     carried: Option<Digest>,
+    announced_s: Option<u64>,
 }
 
-/// What is carried, and the body.
-type Answer = (Option<Digest>, Vec<u8>);
+/// What is carried, when keys were announced, and the body.
+type Answer = (Option<Digest>, Option<u64>, Vec<u8>);
 
 /// What the guardians show.
 pub struct Seen {
@@ -40,6 +41,8 @@ pub struct Seen {
     pub ledger: Amendments,
     /// The amendment that has had its approvals, whatever the ballots are now, and is no link yet.
     pub carried: Option<Digest>,
+    /// When the keys that wait for their notice to end were announced.
+    pub announced_s: Option<u64>,
 }
 
 pub struct Guardians<'a> {
@@ -106,8 +109,16 @@ impl<'a> Guardians<'a> {
                 && chain.0.iter().all(|link| link.amendment.id() != *id)
         };
         let carried = pages.iter().filter_map(|it| it.carried).find(is_believed);
+        let announced_s = pages.iter().filter_map(|it| it.announced_s).find(|time_s| {
+            let count = pages.iter().filter(|it| it.announced_s == Some(*time_s)).count();
+            federation.committee().includes_honest(count)
+        });
         let ballots = self.newest(pages.into_iter().flat_map(|it| it.ordered));
-        Seen { ledger: Amendments { chain, ballots, ..Amendments::default() }, carried }
+        Seen {
+            ledger: Amendments { chain, ballots, ..Amendments::default() },
+            carried,
+            announced_s,
+        }
     }
 
     fn newest(&self, ballots: impl Iterator<Item = Ballot>) -> BTreeMap<GuardianId, Ballot> {
@@ -122,8 +133,13 @@ impl<'a> Guardians<'a> {
 
     async fn pages(&self) -> Result<Vec<Page>> {
         let pages = self.ask_all(Method::GET, Vec::new()).await?;
-        let read = |(carried, body): Answer| {
-            decode(&body).ok().map(|(ordered, handed_in)| Page { ordered, handed_in, carried })
+        let read = |(carried, announced_s, body): Answer| {
+            decode(&body).ok().map(|(ordered, handed_in)| Page {
+                ordered,
+                handed_in,
+                carried,
+                announced_s,
+            })
         };
         Ok(pages.into_iter().filter_map(read).collect())
     }
@@ -137,8 +153,10 @@ impl<'a> Guardians<'a> {
             let mut response = call.send().await.ok()?.error_for_status().ok()?;
             let carried = response.headers().get(CARRIED_HEADER);
             let carried = carried.and_then(|it| it.to_str().ok()?.parse().ok());
+            let announced = response.headers().get(ANNOUNCED_HEADER);
+            let announced_s = announced.and_then(|it| it.to_str().ok()?.parse().ok());
             let body = read_body(&mut response, 2 * federation.n() * AMENDMENT_BYTES_MAX).await;
-            Some((carried, body.ok()??))
+            Some((carried, announced_s, body.ok()??))
         };
         let ask = |site: Guardian| ask(site.url).map(|answer| answer.ok_or(()));
         let calls: FuturesUnordered<_> =

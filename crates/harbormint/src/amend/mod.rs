@@ -51,10 +51,10 @@ impl Command {
             let operator = Operator::new(&self.files, None).await?;
             let (federation, guardians) =
                 (&operator.federation, Guardians::of(&operator.federation)?);
-            let Seen { ledger: seen, carried } = guardians.read().await?;
+            let Seen { ledger: seen, carried, announced_s } = guardians.read().await?;
             let choice = match self.step.unwrap_or(Step::List) {
                 Step::List => {
-                    return wording::list(federation, &seen, carried)
+                    return wording::list(federation, &seen, carried, announced_s)
                         .iter()
                         .try_for_each(|it| say(it));
                 }

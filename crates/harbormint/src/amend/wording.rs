@@ -3,7 +3,12 @@
 use harbormint_ledger::Amendments;
 use harbormint_protocol::{Amendment, Chain, Change, Digest, Federation, GuardianId, Link, Unit};
 
-pub fn list(federation: &Federation, seen: &Amendments, carried: Option<Digest>) -> Vec<String> {
+pub fn list(
+    federation: &Federation,
+    seen: &Amendments,
+    carried: Option<Digest>,
+    announced_s: Option<u64>,
+) -> Vec<String> {
     let mut lines = Vec::new();
     for (number, link) in (1..).zip(&seen.chain.0) {
         let mut later = seen.chain.0[number..].iter().flat_map(|it| &it.amendment.changes);
@@ -18,7 +23,7 @@ pub fn list(federation: &Federation, seen: &Amendments, carried: Option<Digest>)
         }
     }
     lines.extend(unfinished_change(&seen.chain).map(String::from));
-    lines.extend(harbormint_guardian_server::fees_in_words(federation, seen));
+    lines.extend(harbormint_guardian_server::fees_in_words(federation, seen, announced_s));
     let pending = seen.pending(federation);
     if let Some(id) = carried {
         lines.push(format!(
