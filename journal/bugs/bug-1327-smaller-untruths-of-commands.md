@@ -5,15 +5,9 @@
 | where | what is wrong | its test, which is expected to fail |
 |---|---|---|
 | the dashboard | It counts fees that [a loss has used up](bug-1156-spent-fees-are-paid-out.md). Only an audit knows of those. | `test_the_dashboard_counts_no_fees_that_have_covered_a_loss` |
-| `amend list` | It has the next fee's notice, but not its date. No page that it reads has the time of the announcement. | `test_the_list_of_amendments_has_the_day_of_the_next_fee` |
-| the web wallet's **Taken** | It counts a token that a member has locked to her own address with no request. The line of its receipt keeps no address. | `a token that a member locks to her own address is no sale` |
 | `wallet history` | Rows that release 0.5 wrote for a restore [do not add up](bug-1127-history-does-not-add-up.md). | none: only the program of 0.5 writes such rows |
-| `wallet account` | It leaves out cash that waits at the counter, until that wallet has run `cash-out --cash` or has asked how to pay in. That matters after a restore. | none |
-| **Put it in reach of my words** | With a `--transfer-fee` it stays for ever if an account holds no more than the fee, and then fails. It says that the words will not find that money, although [they mostly do](bug-1203-earlier-payout-accounts.md). | none |
-| a payment's screen in the web wallet | It leaves out the fee for its change. A refused payment showed a fee of 0.03, and had cost 0.38. | none |
-| the till | At 375×660 its error banner covers half of **Cancel**. | none |
 
-The tests are in `lab/blackbox/test_open_commands.py` and `web/test/own-locks.test.ts`.
+That test is in `lab/blackbox/test_open_commands.py`.
 
 These are suspected from reading, and nobody has run them:
 
@@ -31,3 +25,9 @@ These are suspected from reading, and nobody has run them:
 | `setup invite` | If the mint did not answer, it silently printed the founders' addresses. | It says so. An invite must still be possible before a mint runs. | `test_an_invite_says_if_the_mint_has_not_answered` |
 | the shop's API | A path that is not UTF-8 got plain text, and an unknown order had an empty list of refunds. | They get errors 750 and 752. The list first looks the order up, so it may ask the mint. | `test_a_path_that_names_no_order_gets_the_shops_error` |
 | the till | It said that a removed code stops working for good, but the same memo and price make it again. | It says that. | none |
+| `amend list` | It had the next fee's notice, but not its date. | Guardians give the time of the announcement in a header of `/ballots`, and it believes f+1 of them. | `test_the_list_of_amendments_has_the_day_of_the_next_fee` |
+| `wallet account` | After a restore it left out cash that waits at the counter. | A wallet that began with a restore asks the reserve for that address once, and so does `--all`. | `test_a_restored_wallets_account_shows_the_cash_that_waits_at_the_counter` |
+| the web wallet's **Taken** | It counted a token that a member had locked to her own address. | The line of its receipt records that the wallet has made it. Older lines lack that. | `a token that a member locks to her own address is no sale` |
+| **Put it in reach of my words** | It stayed for ever for an account that holds no more than the reserve's fee, and said that the words will not find the money. | It leaves such accounts out, and says "may not". | `an account that holds no more than the fee is not offered for gathering` |
+| a payment's screen in the web wallet | It left out the fee for its change. | The payment records that, and the screen shows it. | `a payment knows what its change has cost` |
+| the till | At 375×660 its error banner covered half of **Cancel**. | A sale scrolls to its end when an error comes. | `shows an error below a sale's buttons, and not over them` |

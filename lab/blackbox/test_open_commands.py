@@ -62,6 +62,14 @@ class Commands(WithOperators):
         self.assertIn("4.37", self.hear("wallet", "--folder=wallets/ada", "account"))
         self.assertEqual(self.town.ada("account")["at_the_counter"], 437)
 
+    def test_a_restored_wallets_account_shows_the_cash_that_waits_at_the_counter(self) -> None:
+        self.town.ada("cash-out", "4.37", "--cash")
+        until("it waits", lambda: self.town.ada("cash-out", "--cash")["amount"] == 437)
+        heir = [str(self.mint.program), "wallet", "--folder=wallets/heir", "--json"]
+        run = partial(subprocess.check_output, cwd=self.folder, text=True, timeout=PATIENCE_S)
+        run([*heir, "restore", self.town.invite], input=self.town.ada("words")["words"])
+        self.assertEqual(json.loads(run([*heir, "account"])).get("at_the_counter"), 437)
+
     def test_an_invite_says_if_the_mint_has_not_answered(self) -> None:
         command = "setup", "invite", f"--federation={self.mint.federation}"
         self.assertNotIn("does not answer", self.hear(*command))
@@ -80,8 +88,7 @@ class Commands(WithOperators):
         self.assertIn("0.01", said)
         days = [date.today() + timedelta(days=count) for count in (13, 14, 15)]
         spellings = [f"{day:{form}}" for day in days for form in ("%F", "%-d %b", "%b %-d")]
-        with fails(1327, "it has no date", self.id()):
-            self.assertTrue(any(it in said for it in spellings), f"it has no date: {said}")
+        self.assertTrue(any(it in said for it in spellings), f"it has no date: {said}")
 
     def test_a_proposal_warns_of_a_successor_at_another_reserve(self) -> None:
         other = self.enterContext(closing(Mint(self.mint.program, self.folder / "other")))

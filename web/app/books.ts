@@ -32,7 +32,8 @@ export function takingsOf(history: Operation[]): Map<string, bigint> {
     const { tokenId, returns, asked, amount, lost, timeMs } = operation;
     if (!tokenId || !isFinal(operation)) continue;
     // A token that the wallet has made itself is no sale.
-    if (returns !== undefined || own.delete(`${asked?.payee.salt} ${amount}`)) continue;
+    const isOwn = own.delete(`${asked?.payee.salt} ${amount}`) || operation.isOwnLock;
+    if (returns !== undefined || isOwn) continue;
     takings.set(day(timeMs), (takings.get(day(timeMs)) ?? 0n) + amount - lost);
   }
   return takings;

@@ -125,6 +125,19 @@ describe("a till on a phone", () => {
     const { y, height } = (await till.page.getByRole("alert").boundingBox())!;
     assert(y + height <= 553);
   });
+
+  test("shows an error below a sale's buttons, and not over them", async () => {
+    const till = await open();
+    await till.page.setViewportSize({ width: 375, height: 660 });
+    await charge(till, "300", "Beans");
+    await till.setOffline(true);
+    await till.page.clock.runFor(120_000);
+    await till.page.getByRole("alert").waitFor();
+    const [button, banner] = await Promise.all(
+      ["#cancel", "#problem"].map(async (it) => (await till.page.locator(it).boundingBox())!),
+    );
+    assert(button!.y >= 0 && button!.y + button!.height <= banner!.y);
+  });
 });
 
 describe("a dashboard on a phone", () => {

@@ -101,3 +101,18 @@ test("a deposit pays three prices offline if 1% buys their notes, and otherwise 
   // Three prices of 63 take 18 notes. The fewest for 600 cost 5 with the deposit's fee.
   assert((await small.spendable()) >= 600n - 5n - 6n);
 });
+
+test("a payment knows what its change has cost", async (t) => {
+  const world = new Simulation(t, { noteFee: 2n });
+  const [{ wallet }, bo] = [await world.member(200_000n), await world.member()];
+  const { address } = await bo.wallet.overview();
+  const spendable = async () => (await wallet.overview()).balance.spendable;
+  let changeFees = 0n;
+  for (let count = 0; count < 8; count++) {
+    const before = await spendable();
+    const { fee, changeFee = 0n } = await world.run(wallet.lock(4321n, address));
+    assert.equal(before - (await spendable()), 4321n + fee + changeFee);
+    changeFees += changeFee;
+  }
+  assert(changeFees > 0n);
+});

@@ -79,6 +79,12 @@ function Details({ wallet, operations, operation, history }: Props & Found) {
             {token ? "You also paid a" : "After a"} fee of {figure(fee)}
           </small>
         )}
+        {!!operation.changeFee && (
+          <small>
+            Making change for it cost {fee > 0n && "another "}
+            {figure(operation.changeFee)}
+          </small>
+        )}
         {status === "pending" && change > 0n && wallet.mint.noteFee > 0n && (
           <small>The mint's fee is still to be taken from this.</small>
         )}

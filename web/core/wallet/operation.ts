@@ -161,6 +161,8 @@ interface Receiving {
     asked?: Terms;
     /** The request that was shown, if the token was made for another. */
     shown?: Terms;
+    /** This wallet has locked it to its own address. */
+    isOwnLock?: boolean;
     /** It is locked to a request that the wallet was waiting for, so it is final even before its reissue. */
     isFinal?: boolean;
   };
@@ -181,6 +183,8 @@ export interface Line {
   fee: bigint;
   /** Of money that comes in: the fee that it would have cost when it began. */
   feeQuoted?: bigint;
+  /** Of a payment: the fees of the change that was made for it. Those lines of the history count them. */
+  changeFee?: bigint;
   /** The worth of those of its notes that turned out to be spent. */
   lost: bigint;
   receipts: Receipt[];

@@ -49,7 +49,10 @@ const current = () => sessionStorage.getItem("order");
 
 /** @param {string} text */
 function complain(text) {
+  const isNew = text !== element("problem").textContent;
   element("problem").textContent = text;
+  // Anywhere but at the page's end it lies over something, such as a sale's buttons.
+  if (text && isNew && !element("sale").hidden) scrollTo(0, document.body.scrollHeight);
 }
 
 /** What is shown, and the timer that lets its buttons be pressed. */

@@ -155,7 +155,8 @@ async function withNotes(
       if (spendable + pending + locked + unconfirmed < need.amount) throw notEnough(purse);
       const notes = mayPay(purse) && !lacksPointer ? chosenFrom(purse) : undefined;
       if (notes) refuseDearer(purse);
-      return notes && begin(purse, withdraw(purse, notes), need);
+      const begun = notes && begin(purse, withdraw(purse, notes), need);
+      return begun && Object.assign(begun, feePaid > 0n && { changeFee: feePaid });
     });
     if (operation) return operation;
 

@@ -35,6 +35,7 @@ export function beginReceiving(purse: Purse, token: Incoming, mint: Federation):
   const kind = salt ? "receiveLocked" : "receive";
   const fields = { ...reissuing(purse, token, mint), asked, isFinal, ...(shown && { shown }) };
   const receiving = begin(purse, { kind, ...fields });
+  if (salt && isOwnLock(purse, notes)) Object.assign(receiving, { isOwnLock: true });
   // A token that the wallet takes back from itself claims nothing, unless it has been delivered.
   if (requestTag && (!own || asked?.deliverTo))
     receiving.claim = { ...requestTag, mayTakeLock: !!isExpected };
@@ -109,6 +110,10 @@ function ownPayment(purse: Purse, notes: Held[]): Operation | undefined {
   const serials = serialsOf(notes);
   const [own] = operationsNamed(purse, [NAME.sent(serials[0]!)]);
   return own && canTakeBack(own) && own.serials?.join() === serials.join() ? own : undefined;
+}
+
+function isOwnLock(purse: Purse, notes: Held[]): boolean {
+  return operationsNamed(purse, [NAME.sent(notes.at(-1)!.serial)])[0]?.kind === "lock";
 }
 
 function admitToken(purse: Purse, notes: Held[], mint: Federation): void {
