@@ -6,8 +6,10 @@
 
 **The cause.** The keeper may undo a credit only until its member has paid from that account, and the import keeps to that rule. Money that has become notes cannot be taken back by any rule.
 
-**The fix.** A certain reversal now undoes such a credit as far as the account holds money, under the credit's own reference. It stays open for the rest, which the list names, and which the member's next transfer of that amount makes up for. Their other transfers are listed meanwhile, as before.
-`assign` on an open reversal needs only that the account covers it, so the keeper can assign the later transfers and then the reversal.
+**The fix.** A certain reversal now undoes such a credit if the account still covers it, under the credit's own reference. Otherwise it stays open, and the member's later transfers are listed, as before.
+`assign` on an open reversal takes as much as the account holds. The list then names the rest, which the member's next transfer of that amount makes up for. So the keeper can assign the later transfers, and then the reversal.
+
+**What failed.** The first version took a part unasked. But a file's debits are entered first, so the reversal of this month's transfer met last month's, took the account's rest, and had its own credit listed. To undo an equal credit whole comes to the same in any order.
 
 The account may hold other money by then, so a wrong guess costs more than before. Nothing is taken for a reversal that is in any doubt, or if a later credit like it was dismissed or undone: the reversal may mean that one.
 
@@ -15,4 +17,4 @@ The account may hold other money by then, so a wrong guess costs more than befor
 
 **What cannot be mended.** What the member has turned into notes or paid to others is out of the reserve's reach: notes are blind, so that nobody can tell which are theirs. The keeper's claim for that is against the member. Letting the debit wait as one from the keeper's records does would stop all accounts, so that any payer could close the reserve with a recall.
 
-**The tests.** harbormint: `a_reversed_credit_is_undone_although_its_member_has_paid_since`, `a_reversal_that_is_in_any_doubt_takes_no_other_money_for_a_spent_credit`, and for what is spent `a_reversed_credit_that_was_spent_is_named_and_not_credited_anew`.
+**The tests.** harbormint: `a_reversed_credit_is_undone_although_its_member_has_paid_since`, `a_reversal_that_is_in_any_doubt_takes_no_other_money_for_a_spent_credit`, `a_credit_that_its_own_file_reverses_leaves_an_account_as_it_was_whatever_that_holds`, and for what is spent `a_reversed_credit_that_was_spent_is_named_and_not_credited_anew`.

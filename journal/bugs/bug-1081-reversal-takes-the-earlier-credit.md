@@ -16,6 +16,8 @@ A rule for reversals alone would have failed where the reversal comes before its
 
 The listed ones then say that a credit like them has been made since, because the keeper may have meant to assign one.
 
+**What failed.** The drawn histories broke the first version. A keeper who cannot tell equal credits apart may assign the wrong one, and the right one was then overtaken, and so paid too. Neither case now holds within a month of an equal credit that the keeper has assigned.
+
 **What was rejected.** Matching a notification with the statement's entry of the same day pays too much at a bank whose notifications run two days ahead, for a member who pays every two days. Hence "no other credit".
 Dismissing the twin by itself would lose money unseen if the notification's transfer is a third one.
 

@@ -2,7 +2,7 @@
 
 **Mended** as far as the keeper can now see it and undo it. A separate test of the operator's tools found it.
 
-**How it showed.** Ada cashes out 50.00 from her account, and is paid. Bo redeems 50.00 to his own IBAN, which waits. After a lost key, `resume-exports` debited Bo's old address for Ada's payout, and said nothing. `assign` refused to debit Ada instead, and told Bo's keeper only that nothing waits.
+**How it showed.** Ada cashes out 50.00 from her account, and is paid. Bo redeems 50.00 to his own IBAN, which waits. After a lost key, `resume-exports` debited Bo's old address for Ada's payout, and said nothing. `assign` refused to debit Ada instead, and said of Bo's address only that nothing waits there.
 
 **The cause.** [The match](bug-1064-lost-key-pays-an-export-again.md) goes by the sum, and was final.
 

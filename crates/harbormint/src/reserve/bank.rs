@@ -16,7 +16,7 @@ use harbormint_bank::{
     pain, reference,
 };
 use harbormint_protocol::{Address, Amount, Unit};
-use harbormint_reserve::{Keeper, Status};
+use harbormint_reserve::{Holding, Keeper, Status};
 
 use super::entry::{self, Access, OTHER_ANSWER, parse_reference};
 use crate::operator::say;
@@ -320,9 +320,11 @@ impl Session<'_> {
                 }
             };
             let address = Address(account);
-            say(&format!(
-                "{address} holds {amount} for an IBAN that the reserve has lost. {way_out}."
-            ))?;
+            let fate = match Holding::of(account) {
+                Some(Holding::Counter) => "for a member who may not have collected that cash",
+                _ => "for an IBAN that the reserve has lost",
+            };
+            say(&format!("{address} holds {amount} {fate}. {way_out}."))?;
         }
         for it in &books.inherited {
             say(&format!(

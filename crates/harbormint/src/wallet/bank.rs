@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use harbormint_protocol::{Address, Amount, Unit};
 use harbormint_reserve::{BankAccount, Enrolled, HttpReserve};
-use harbormint_wallet::{Error, Kind, Network, Route, Wallet};
+use harbormint_wallet::{Error, Kind, Label, Network, Route, Wallet};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
@@ -12,7 +12,7 @@ use super::{
     action::{Action, CashOut},
     consent::Audience,
     output::tell,
-    report::Report,
+    report::{Ending, Report},
     requests::qr_code,
     visit::Visit,
 };
@@ -117,6 +117,21 @@ impl Visit<'_> {
         Ok(report.adding(&line))
     }
 
+    /// An earlier release of the reserve may have taken the payee that it now refuses.
+    async fn refused_payee(&self, key: &str, why: String) -> Result<Report, Error> {
+        let label = Label { key: key.trim().into(), memo: String::new() };
+        self.wallet.recall_payments(&self.network, &[&label]).await?;
+        if !self.wallet.may_have_paid(&label.key)? {
+            return Err(Error::CashOut(why));
+        }
+        let message = format!(
+            "this key has paid before, as `harbormint wallet history` shows, and nothing more is \
+             paid. The reserve no longer takes that payee: {why}"
+        );
+        let error = json!({ "code": Error::CashOut(why).code(), "message": message });
+        Ok(Report::of_error(error, Ending::Unfinished, None))
+    }
+
     /// Learns the address that pays out, and pays it as `redeem` or `transfer` would.
     pub async fn cash_out(&mut self, order: &CashOut) -> Result<Report, Error> {
         let typed = order.to.clone().zip(order.name.clone());
@@ -130,7 +145,10 @@ impl Visit<'_> {
         };
         let Enrolled { reference, counter, step, cash_out, .. } = match earlier {
             Some(enrolled) => enrolled,
-            None => self.wallet.enrol(&self.network, typed.as_ref()).await?,
+            None => match (self.wallet.enrol(&self.network, typed.as_ref()).await, &order.key) {
+                (Err(Error::CashOut(why)), Some(key)) => return self.refused_payee(key, why).await,
+                (enrolled, _) => enrolled?,
+            },
         };
         let cash_out = cash_out.filter(|_| typed.is_some());
         if !self.amount.0.is_multiple_of(step.0.max(1)) {

@@ -87,7 +87,7 @@ impl Report {
         )
     }
 
-    fn of_error(error: Value, ending: Ending, cause: Option<&Error>) -> Self {
+    pub fn of_error(error: Value, ending: Ending, cause: Option<&Error>) -> Self {
         let aside =
             format!("error {}: {}", error["code"], error["message"].as_str().unwrap_or_default());
         let is_mint_silent = matches!(cause, Some(Error::NoAnswer { party: Party::Mint, .. }));

@@ -298,10 +298,13 @@ fn a_reversed_credit_is_undone_although_its_member_has_paid_since() {
         notify(office, &reversal("-50", "C", paid));
         assert_eq!(office.balance(), 0);
 
-        // The account covers a part, and the next transfer of the rest makes up for that.
+        // The keeper takes the part that is left, and the next transfer of the rest makes up for that.
         notify(office, &entry("30", "D", paid));
         office.shell.wallet("ada", "deposit 12.00").unwrap();
-        (0..2).for_each(|_| _ = notify(office, &reversal("-30", "E", paid)));
+        notify(office, &reversal("-30", "E", paid));
+        let assign = format!("assign {} {}", listed(office, "which is not taken"), office.address);
+        office.keeper(&assign);
+        office.refused(&assign);
         listed(office, "of which 12.00 EUR is not taken back");
         assert_eq!(office.balance(), 0);
         assert_even(office, &report("02-01", ["10", "22"], &on("02-01", entry("12", "F", paid))));
@@ -327,9 +330,26 @@ fn a_reversal_that_is_in_any_doubt_takes_no_other_money_for_a_spent_credit() {
         // The first is bare. The last may repeat the one before it, under a new reference.
         notify(office, &on("02-01", reversal("-50", "C", "")));
         office.keeper(&format!("dismiss {}", listed(office, "02-01")));
-        notify(office, &on("03-01", entry("50", "D", paid) + &reversal("-50", "E", paid)));
+        notify(office, &on("03-01", entry("50", "D", paid)));
+        notify(office, &on("03-02", reversal("-50", "E", paid)));
         notify(office, &on("04-01", reversal("-50", "F", paid)));
         assert_eq!(office.balance(), 20_000);
+    });
+}
+
+/// A file's debits are entered first, so the reversal meets last month's credit before its own.
+#[test]
+fn a_credit_that_its_own_file_reverses_leaves_an_account_as_it_was_whatever_that_holds() {
+    with_office(|office| {
+        let paid = &text(&office.reference);
+        notify(office, &(entry("50", "A", paid) + &entry("60", "B", paid)));
+        for (day, deposit, left) in [("02-01", "50.00", 6000), ("03-01", "30.00", 3000)] {
+            office.shell.wallet("ada", &format!("deposit {deposit}")).unwrap();
+            let [credit, back] = ["C", "R"].map(|it| format!("{it}{deposit}"));
+            notify(office, &on(day, entry("50", &credit, paid) + &reversal("-50", &back, paid)));
+            assert_eq!(office.balance(), left);
+            assert!(!office.keeper("unmatched").contains("not taken back"));
+        }
     });
 }
 

@@ -193,3 +193,41 @@ fn a_waiting_cash_out_that_was_taken_for_anothers_payout_is_named_and_given_back
         assert_eq!(office.balance(), 6000);
     });
 }
+
+#[test]
+fn cash_that_waited_under_the_lost_key_is_listed_and_handed_on() {
+    with_charter(4, euros, async |local, member| {
+        let office @ Office { shell, address, .. } = &Office::open(local);
+        office.keeper(&format!("credit {address} 100.00"));
+        shell.wallet("ada", "deposit 100.00").unwrap();
+        shell.wallet("ada", "cash-out 20.00 --cash").unwrap();
+        take_over(local, office, Address(member.federation.account()));
+        wait_until(|| office.keeper("unmatched").contains("holds 20.00"));
+        wait_until(|| shell.wallet("ada", "account").is_ok_and(|it| it["amount"] == 0));
+
+        let new =
+            shell.wallet("ada", "cash-out 7.00 --cash").unwrap()["cash_out"]["address"].take();
+        office.refused(&format!("assign {} {address}", new.as_str().unwrap()));
+        office.keeper(&format!("assign {} {address}", listed(office, "collected that cash")));
+        assert_eq!(office.keeper("unmatched").trim(), "Unmatched: 0.");
+        assert_eq!(office.balance(), 2000);
+    });
+}
+
+#[test]
+fn a_cash_out_whose_key_has_paid_is_no_failure_when_the_reserve_refuses_its_payee() {
+    with_charter(4, euros, async |local, _| {
+        let office @ Office { shell, address, .. } = &Office::open(local);
+        office.keeper(&format!("credit {address} 100.00"));
+        shell.wallet("ada", "deposit 100.00").unwrap();
+        // So the wallet has no enrolment for its key, as after a cash-out under release 0.5.
+        shell.wallet("ada", &format!("redeem 60.00 --to {address} --key january")).unwrap();
+        let status = |key: &str| {
+            let payee = "--to TR330006100519786457841326 --name Ali";
+            let line =
+                format!("wallet --folder ada --timeout 600 cash-out 60.00 {payee} --key {key}");
+            shell.command(&line).output().unwrap().status.code()
+        };
+        assert_eq!(["february", "january"].map(status), [Some(1), Some(3)]);
+    });
+}

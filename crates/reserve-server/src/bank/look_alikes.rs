@@ -69,6 +69,7 @@ impl Book {
             };
             Ok(repeat.map(|it| repeats.push(it)).is_none())
         })?;
+        let is_seen = is_seen || !repeats.is_empty() && self.has_settled_equal(new, &entry.date)?;
         // The keeper may have given somebody the whole sum that this transfer is a part of.
         let is_given = "member IS NULL AND EXISTS (SELECT 1 FROM bank_unmatched
                         WHERE id = bank_sightings.item AND decision != ?2)";
@@ -78,6 +79,18 @@ impl Book {
                 && entry.transfers.len() > 1
                 && self.any_near(sum, (is_given, &dismissal), &place, &mut |_| Ok(true))?;
         Ok((!is_seen).then_some(repeats))
+    }
+
+    /// Whether the keeper has paid out a listed equal of `credit` within a month of `date`.
+    ///
+    /// They cannot tell equal ones apart either, so that may have been the money of any listed repeat.
+    fn has_settled_equal(&self, credit: &Sighting, date: &str) -> Result<bool> {
+        let query = "SELECT 1 FROM bank_sightings JOIN bank_unmatched ON id = bank_sightings.item
+                     WHERE amount = ?1 AND (member = ?2 OR member IS NULL) AND decision != ?4
+                     AND coalesce(abs(julianday(date) - julianday(?3)), 0) <= 31";
+        let (amount, member) = (signed(credit.amount.0, true), credit.member.map(|it| it.0));
+        let values = (amount, member, date, json(&Decision::Dismiss));
+        self.tables.0.prepare_cached(query)?.exists(values)
     }
 
     /// Tells the keeper, who may have made up their mind about these `repeats`.

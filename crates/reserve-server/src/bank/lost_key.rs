@@ -228,10 +228,31 @@ impl Book {
         Ok(source.map_or(Some(payout.source), |it| it.map(Account)))
     }
 
+    /// The addresses for cash that hold money, and that are no enrolled member's under this key.
+    pub(super) fn old_counters(&self) -> Result<Vec<(Account, Amount)>> {
+        if !self.is_successor() {
+            return Ok(Vec::new());
+        }
+        let query =
+            "SELECT account, amount FROM balances WHERE account BETWEEN ? AND ? AND amount > 0";
+        let range = [0, 255].map(|byte| Holding::Counter.account([byte; 32]).0);
+        let mut query = self.tables.0.prepare_cached(query)?;
+        let rows = query.query_map(range, |row| Ok((Account(row.get(0)?), Amount(row.get(1)?))))?;
+        let mut old = rows.collect::<Result<BTreeMap<_, _>>>()?;
+        if !old.is_empty() {
+            let mut query = self.tables.0.prepare_cached("SELECT member FROM bank_members")?;
+            for member in query.query_map((), |row| row.get(0).map(Account))? {
+                old.remove(&self.counter_account(member?));
+            }
+        }
+        Ok(old.into_iter().collect())
+    }
+
     /// Gives `member` what waits at a cash-out `address` that no enrolment can find again.
     pub(super) fn release(&mut self, address: Account, member: Account) -> Result<Outcome> {
         self.cover_cash_outs()?;
-        if self.without_payee(usize::MAX)?.iter().all(|it| it.0 != address) {
+        let waiting = [self.without_payee(usize::MAX)?, self.old_counters()?].concat();
+        if waiting.iter().all(|it| it.0 != address) {
             let query = "SELECT payout FROM bank_inherited JOIN bank_payouts USING (id)
                          WHERE source = ? AND state != 'cancelled' LIMIT 10";
             let told = |Payout { id, payee, .. }| {

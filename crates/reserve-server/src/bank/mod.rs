@@ -209,7 +209,9 @@ impl Book {
                 .json_rows(&format!("SELECT payout {open} ORDER BY rowid LIMIT 1000"), ())?,
             payouts_count: count(payouts.as_str())?,
             waiting_count: self.waiting_count()?,
-            without_payee: self.without_payee(1000)?,
+            without_payee: (self.without_payee(1000)?.into_iter())
+                .chain(self.old_counters()?.into_iter().take(1000))
+                .collect(),
             waiting_debits: self.waiting_debits()?,
             is_successor: self.is_successor(),
             inherited: self.inherited()?.into_iter().take(1000).collect(),

@@ -6,13 +6,13 @@
 
 use harbormint_bank::{
     Transfer,
-    orders::{Decision, Item, Outcome},
+    orders::{Decision, Item},
     sighting::{Likeness, Sighting},
 };
 use harbormint_protocol::{Account, Address, Amount};
 use rusqlite::Result;
 
-use super::{from_json, incoming::Arrival, json, long_code, refused};
+use super::{from_json, incoming::Arrival, json, long_code};
 use crate::book::Book;
 
 pub(super) const REVERSED: &str = "the bank may have reversed it";
@@ -170,28 +170,6 @@ impl Book {
             self.note_overtaken(overtaken)?;
         }
         Ok(taken)
-    }
-
-    /// Takes the keeper's word that the open reversal `item` undoes a credit of `member`.
-    pub(super) fn assign_reversal(&mut self, item: &Item, member: Account) -> Result<Outcome> {
-        let query = "SELECT sighting FROM bank_reversals WHERE item = ?";
-        let Some(sighting) = self.tables.read(query, [&item.id], from_json::<Sighting>)? else {
-            return Ok(refused("it is a debit, and no reversal that waits for its credit"));
-        };
-        let is_covered = self.tables.balance(member)? >= sighting.amount;
-        for credit in self.credits_like(&sighting)? {
-            let template = Item { id: credit.item.clone(), is_credit: true, ..item.clone() };
-            if credit.holder.is_some_and(|it| it.0 == member)
-                && is_covered
-                && self.undo_with(&credit, template, sighting.amount)?
-            {
-                self.close_reversal(&item.id)?;
-                return self
-                    .decide(&item.id, Some(Decision::Assign(member)))
-                    .map(|()| Outcome::Done);
-            }
-        }
-        Ok(refused("that member has had no such credit, or has paid so much that less is left"))
     }
 
     /// Sets the new credit `item` against the open reversals.

@@ -1,13 +1,14 @@
 //! Takes a reversed credit out of its member's account, also if they have paid from that since.
 //!
-//! The account may then hold other money, so a guess would cost more. What it cannot cover has become
-//! notes or somebody else's money, and stays on the list.
+//! The account may then hold other money, so a guess would cost more. A reversal's own credit may be yet
+//! to come, even in its file. To undo an equal one whole comes to the same, but a part is taken only on
+//! the keeper's word.
 
 use harbormint_bank::{
-    orders::{Decision, Item},
+    orders::{Decision, Item, Outcome},
     sighting::Sighting,
 };
-use harbormint_protocol::{Address, Amount};
+use harbormint_protocol::{Account, Address, Amount};
 use harbormint_reserve::{
     Adjustment,
     Direction::{Credit, Debit},
@@ -16,46 +17,65 @@ use harbormint_reserve::{
 use rusqlite::Result;
 
 use super::{
+    from_json,
     incoming::Arrival,
+    refused,
     reversals::{Candidate, REVERSED, outcome},
 };
 use crate::book::Book;
 
 impl Book {
-    /// Takes as much of `credit` as its member's account holds, for the certain reversal `item`, and says so.
+    /// Undoes `credit` for the certain reversal `item`, if its member's account covers it, and says so.
     pub(super) fn undo_spent(
         &mut self,
         item: &str,
         arrival: &Arrival,
         credit: &Candidate,
     ) -> Result<Option<String>> {
-        let (Some((member, _)), owed) = (credit.holder, credit.sighting.amount) else {
-            return Ok(None);
-        };
-        let taken = self.tables.balance(member)?.min(owed);
         let template = self.item_for(&credit.item, arrival, true, REVERSED.into())?;
         if !self.is_last_like(&arrival.sighting, credit)?
-            || !self.undo_with(credit, template, taken)?
+            || !self.undo_with(credit, template, credit.sighting.amount)?
         {
             return Ok(None);
         }
-        if taken == owed {
-            return self.close_reversal(item).map(|()| Some(outcome(Some(member), true)));
+        self.close_reversal(item)?;
+        Ok(Some(outcome(credit.holder.map(|it| it.0), true)))
+    }
+
+    /// Takes the keeper's word that the open reversal `item` undoes a credit of `member`.
+    ///
+    /// It stays open for what their account cannot cover.
+    pub(super) fn assign_reversal(&mut self, item: &Item, member: Account) -> Result<Outcome> {
+        let query = "SELECT sighting FROM bank_reversals WHERE item = ?";
+        let Some(mut open) = self.tables.read(query, [&item.id], from_json::<Sighting>)? else {
+            return Ok(refused("it is a debit, and no reversal that waits for its credit"));
+        };
+        let taken = self.tables.balance(member)?.min(open.amount);
+        for credit in self.credits_like(&open)? {
+            let template = Item { id: credit.item.clone(), is_credit: true, ..item.clone() };
+            if credit.holder.is_none_or(|it| it.0 != member)
+                || !self.undo_with(&credit, template, taken)?
+            {
+                continue;
+            }
+            if taken == open.amount {
+                self.close_reversal(&item.id)?;
+                self.decide(&item.id, Some(Decision::Assign(member)))?;
+            } else {
+                (open.amount, open.member) = (Amount(open.amount.0 - taken.0), Some(member));
+                self.open_reversal(&item.id, &open, true)?;
+                let (member, rest) = (Address(member), open.amount.shown_in(self.unit().as_ref()));
+                let reason =
+                    format!("it reverses a credit of {member}, of which {rest} is not taken back");
+                self.put_item(&Item { reason, ..item.clone() })?;
+            }
+            return Ok(Outcome::Done);
         }
-        let mut rest = arrival.sighting.clone();
-        (rest.amount, rest.member) = (Amount(owed.0 - taken.0), Some(member));
-        self.open_reversal(item, &rest, true)?;
-        let (member, rest) = (Address(member), rest.amount.shown_in(self.unit().as_ref()));
-        Ok(Some(format!("it reverses a credit of {member}, of which {rest} is not taken back")))
+        Ok(refused("that member has had no such credit, or has paid all out of their account"))
     }
 
     /// Takes `credit` off the books, and `amount` from its member. Returns whether it could.
-    pub(super) fn undo_with(
-        &mut self,
-        credit: &Candidate,
-        template: Item,
-        amount: Amount,
-    ) -> Result<bool> {
+    fn undo_with(&mut self, credit: &Candidate, template: Item, amount: Amount) -> Result<bool> {
         if amount == Amount::ZERO || !self.debit_holder(credit, amount)? {
             return Ok(false);
         }
