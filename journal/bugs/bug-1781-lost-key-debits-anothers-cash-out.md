@@ -1,6 +1,6 @@
 # Bug 1781: after a lost key, one member's waiting cash-out was taken for another's payout
 
-**Mended** as far as the keeper can now see it and undo it. A separate test of the operator's tools found it.
+**Open** in part: the wrong match is still made, but the keeper is told and can undo it. A separate test of the operator's tools found it.
 
 **How it showed.** Ada cashes out 50.00 from her account, and is paid. Bo redeems 50.00 to his own IBAN, which waits. After a lost key, `resume-exports` debited Bo's old address for Ada's payout, and said nothing. `assign` refused to debit Ada instead, and said of Bo's address only that nothing waits there.
 
@@ -14,4 +14,4 @@
 
 **The cost.** None in formats. If Ada has spent the money meanwhile, the debit is refused, and the keeper must credit Bo by hand.
 
-**The test.** harbormint: `a_waiting_cash_out_that_was_taken_for_anothers_payout_is_named_and_given_back`.
+**The test.** harbormint: `a_waiting_cash_out_that_was_taken_for_anothers_payout_is_named_and_given_back`. Its check that the address stays listed is expected to fail.

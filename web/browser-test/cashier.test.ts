@@ -151,8 +151,9 @@ describe("a dashboard on a phone", () => {
     await board.page.goto((await mint.dashboard("guardian-0")).trim());
     const fees = /The fee for each note is now 1. It is 3 from \d{4}-/;
     await board.sees(fees);
+    await until(async () => (await fetch(`${mint.node("gateway-0").url}/amendments/2`)).ok);
     const list = await mint.run("amend", "--keys", "mint/keys/guardian-0", "list");
-    assert.match(list, /is now 1. It is 3 from 1day after/);
+    assert.match(list, fees);
     assert.doesNotMatch(list, /Amendment 1 is in force/);
 
     await mint.amend("--wind-down", "We close.");

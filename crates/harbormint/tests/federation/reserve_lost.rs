@@ -177,6 +177,10 @@ fn a_waiting_cash_out_that_was_taken_for_anothers_payout_is_named_and_given_back
         wait_until(|| office.keeper("unmatched").contains("holds 50.00"));
         let old = listed(office, "holds 50.00");
         assert!(office.keeper("resume-exports monday.xml").contains("by their sums alone"));
+        let list = office.keeper("unmatched");
+        harbormint_known_bug::fails(1781, "it is debited by a guess", || {
+            assert!(list.contains(&old), "it is debited by a guess");
+        });
         let refusal = office.refused(&format!("assign {old} {address}"));
         assert!(refusal.contains(&format!("debited for {id} to \"Paid\"")), "{refusal}");
 
@@ -188,9 +192,12 @@ fn a_waiting_cash_out_that_was_taken_for_anothers_payout_is_named_and_given_back
             office.keeper(&reassign);
             office.keeper("resume-exports monday.xml");
         }
-        assert_eq!((office.balance(), listed(office, "holds 50.00")), (1000, old.clone()));
+        let holds =
+            |cents: u64| shell.wallet("ada", "account").is_ok_and(|it| it["amount"] == cents);
+        wait_until(|| holds(1000));
+        assert_eq!(listed(office, "holds 50.00"), old);
         office.keeper(&format!("assign {old} {address}"));
-        assert_eq!(office.balance(), 6000);
+        wait_until(|| holds(6000));
     });
 }
 
@@ -210,7 +217,7 @@ fn cash_that_waited_under_the_lost_key_is_listed_and_handed_on() {
         office.refused(&format!("assign {} {address}", new.as_str().unwrap()));
         office.keeper(&format!("assign {} {address}", listed(office, "collected that cash")));
         assert_eq!(office.keeper("unmatched").trim(), "Unmatched: 0.");
-        assert_eq!(office.balance(), 2000);
+        wait_until(|| shell.wallet("ada", "account").is_ok_and(|it| it["amount"] == 2000));
     });
 }
 
