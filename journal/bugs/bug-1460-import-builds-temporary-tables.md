@@ -26,3 +26,7 @@ For 25,000 credits the reserve used 8.4, 8.3 s of CPU, where release 0.5 used 2.
 | a shop's payout | 239 ms | 274 ms |
 
 Those 15 s do not use the gateway's burst up, so they do not show the lasting rate of sales.
+
+## A later attempt
+
+Two probes of an index now ask whether any equal transfer lies in those days, before the 24 are made. In one run of each side by side, at a load of about 300, the reserve's CPU for the import was 2.4 s in release 0.5, 4.3 s in a release build without that, and 4.3 s in the tests' build with it. The last is optimised less, so its gain is not known, and the bug stays open.

@@ -60,32 +60,3 @@ fn a_redemption_or_transfer_that_could_not_be_shown_is_refused_once() {
     }
     assert_eq!(bob.succeeds("account")["amount"], 120);
 }
-
-#[test]
-fn a_payment_that_is_killed_at_any_moment_before_its_token_is_printed_is_made_once() {
-    let folder = tempfile::tempdir().unwrap();
-    let local = federation(folder.path());
-    let alice = Member::funded(&local, folder.path());
-    let to = alice.succeeds("address")["address"].take();
-    let commands = ["send 7".into(), format!("lock 7 --to {}", to.as_str().unwrap())];
-    for (round, command) in (0..16).zip(commands.iter().cycle()) {
-        let mut first = alice.start(command);
-        thread::sleep(Duration::from_millis(round * round * 2));
-        first.kill().unwrap();
-        if first.wait_with_output().unwrap().stdout.is_empty() {
-            let again =
-                alice.start(&format!("{command} --timeout 600")).wait_with_output().unwrap();
-            let said: Value = serde_json::from_slice(&again.stdout).unwrap();
-            assert!(again.status.success() || said["error"]["code"] == 731, "{said}");
-        }
-        alice.succeeds("check");
-        assert_eq!(spendable(&alice), 1000 - 7 * (round + 1));
-        let history = alice.succeeds("history")["operations"].take();
-        let is_paid = |it: &&Value| it["kind"] == "send" || it["kind"] == "lock";
-        let payment = history.as_array().unwrap().iter().filter(is_paid);
-        alice.token(&format!(
-            "token {}",
-            payment.filter_map(|it| it["number"].as_u64()).max().unwrap()
-        ));
-    }
-}

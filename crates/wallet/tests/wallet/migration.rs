@@ -230,6 +230,7 @@ const TO_6: &str = "ALTER TABLE wallet DROP COLUMN leaps; ALTER TABLE wallet DRO
     ALTER TABLE wallet DROP COLUMN others_notice; PRAGMA user_version = 6;";
 const TO_9: &str = "DROP TABLE labels; DROP TABLE whole_tokens; DROP TABLE side_series;
     DROP TABLE slots; DROP TABLE findings; DROP TABLE uncollected_locks; DROP TABLE cash_outs;
+    DROP TABLE unshown;
     DROP TRIGGER note_added; DROP TRIGGER note_moved; DROP TRIGGER note_removed; DROP TABLE tallies;
     DROP INDEX held_notes; DROP INDEX operations_by_time; DROP INDEX locked_tokens_by_telltale;
     DROP INDEX unacknowledged; ALTER TABLE answers DROP COLUMN is_for_a_shop;
