@@ -9,7 +9,7 @@
 **The fix.** A certain reversal now undoes such a credit if the account still covers it, under the credit's own reference. Otherwise it stays open, and the member's later transfers are listed, as before.
 `assign` on an open reversal takes as much as the account holds. The list then names the rest, which the member's next transfer of that amount makes up for. So the keeper can assign the later transfers, and then the reversal.
 
-**What failed.** The first version took a part unasked. But a file's debits are entered first, so the reversal of this month's transfer met last month's, took the account's rest, and had its own credit listed. To undo an equal credit whole comes to the same in any order.
+**What failed.** The first version took a part unasked. But a file's debits are entered first, so the reversal of this month's transfer met last month's, took the account's rest, and had its own credit listed. To undo an equal credit whole comes to the same in any order, unless the reversal's own credit is then listed as a look-alike of the undone one. The member lacks that amount until the keeper assigns it.
 
 The account may hold other money by then, so a wrong guess costs more than before. Nothing is taken for a reversal that is in any doubt, or if a later credit like it was dismissed or undone: the reversal may mean that one.
 

@@ -5,7 +5,7 @@
 **The cause.** The wallet did not record whether it had shown a token, so a repeat looked like a second payment. `redeem --to`, `transfer` and `cash-out` had the same fault.
 
 **The fix.** The write that begins such a payment also puts it in the table `unshown`. The command takes it out after it has printed the result, and keeps the wallet locked until then, so that a command beside it is not refused. Meanwhile an equal payment to the same recipient ends with error 731 and status 3.
-A token counts as shown only once `token` or the command itself has printed it. For a payment with no token, the refusal is the showing.
+A token counts as shown only once `token` or the command itself has printed it. For a payment with no token, the refusal is the showing, and a done one lapses after 12 hours: a separate review found that a monthly job would otherwise skip its next payment.
 
 No existing record could do that: a key is the member's to give, and an operation's status says what the ledger knows.
 

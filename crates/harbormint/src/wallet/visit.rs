@@ -26,6 +26,9 @@ use super::{
 /// How long each question may hold up a command that is about something else.
 pub const RESUME_TIMEOUT: Duration = Duration::from_millis(FIRST_QUESTIONS_TIMEOUT_MS);
 
+/// For so long, an equal payment may be the repeat of one that has no token and was never shown.
+const REPEAT_WINDOW_S: u64 = 12 * 3600;
+
 /// One command's use of an open wallet.
 pub struct Visit<'a> {
     pub wallet: Wallet,
@@ -258,7 +261,12 @@ impl Visit<'_> {
             }
         }
         if let Some(to) = action.unkeyed()? {
-            self.wallet.refuse_unshown(to, self.amount)?;
+            match self.wallet.refuse_unshown(to, self.amount) {
+                Err(Error::Unshown(first)) if has_lapsed(&first) => {
+                    self.wallet.note_shown(first.number)?;
+                }
+                checked => checked?,
+            }
         }
         let (amount, as_offline) = (self.amount, |amount| self.pays_as_offline(amount));
         let proposal = Proposal::of(action, amount, &self.wallet, &self.proxy, as_offline);
@@ -512,4 +520,10 @@ impl Visit<'_> {
         }
         Ok(None)
     }
+}
+
+/// Such a payment has arrived with nothing to hand over, and a daily or monthly job must make its next.
+fn has_lapsed(unshown: &Operation) -> bool {
+    unshown.status == Status::Done
+        && unshown.began_at_s + REPEAT_WINDOW_S < harbormint_wallet::now_s()
 }

@@ -60,3 +60,19 @@ fn a_redemption_or_transfer_that_could_not_be_shown_is_refused_once() {
     }
     assert_eq!(bob.succeeds("account")["amount"], 120);
 }
+
+#[test]
+fn a_redemption_that_was_never_shown_does_not_stop_the_next_days() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let alice = Member::funded(&local, folder.path());
+    let to = alice.succeeds("account")["address"].take();
+    let command = format!("redeem 30 --to {} --timeout 600", to.as_str().unwrap());
+    let full = fs::File::options().write(true).open("/dev/full").unwrap();
+    let mut yesterday = alice.command(&command);
+    yesterday.env("LD_PRELOAD", harbormint_testkit::local::find_libfaketime().unwrap());
+    yesterday.envs([("FAKETIME", "-1d"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
+    yesterday.stdout(full).status().unwrap();
+    alice.exits(0, &command);
+    assert_eq!(spendable(&alice), 940);
+}
