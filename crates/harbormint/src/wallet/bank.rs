@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use harbormint_protocol::{Address, Amount, Unit};
 use harbormint_reserve::{BankAccount, Enrolled, HttpReserve};
-use harbormint_wallet::{Error, Network, Route, Wallet};
+use harbormint_wallet::{Error, Kind, Label, Network, Route, Wallet};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
@@ -12,7 +12,7 @@ use super::{
     action::{Action, CashOut},
     consent::Audience,
     output::tell,
-    report::Report,
+    report::{Ending, Report},
     requests::qr_code,
     visit::Visit,
 };
@@ -95,10 +95,18 @@ fn epc_code(to: &BankAccount, reference: &str, amount: Amount, unit: &Unit) -> O
 }
 
 impl Visit<'_> {
-    /// Adds what waits at the counter, if the reserve has told this wallet that address.
-    pub async fn with_waiting_cash(&self, mut report: Report) -> Result<Report, Error> {
-        let Some(Enrolled { counter, .. }) = self.wallet.enrolled(None)? else { return Ok(report) };
-        let line = match self.network.reserve_balances(&[Address(counter)]).await {
+    /// Adds what waits at the counter. The reserve is asked for that address only if another device may have paid it.
+    pub async fn with_waiting_cash(&self, mut report: Report, all: bool) -> Result<Report, Error> {
+        let (wallet, network) = (&self.wallet, &self.network);
+        let is_restored =
+            wallet.operation(1)?.is_some_and(|it| matches!(it.kind, Kind::Restore(_)));
+        let enrolled = match wallet.enrolled(None)? {
+            Some(enrolled) => Ok(enrolled),
+            None if all || is_restored => wallet.enrol(network, None).await,
+            None => return Ok(report),
+        };
+        let held = async { network.reserve_balances(&[Address(enrolled?.counter)]).await };
+        let line = match held.await {
             Ok(held) if held[0] == Amount::ZERO => return Ok(report),
             Ok(held) => {
                 report.json["at_the_counter"] = json!(held[0]);
@@ -107,6 +115,21 @@ impl Visit<'_> {
             Err(error) => format!("What waits for you at the counter is not known: {error}."),
         };
         Ok(report.adding(&line))
+    }
+
+    /// An earlier release of the reserve may have taken the payee that it now refuses.
+    async fn refused_payee(&self, key: &str, why: String) -> Result<Report, Error> {
+        let label = Label { key: key.trim().into(), memo: String::new() };
+        self.wallet.recall_payments(&self.network, &[&label]).await?;
+        if !self.wallet.may_have_paid(&label.key)? {
+            return Err(Error::CashOut(why));
+        }
+        let message = format!(
+            "this key has paid before, as `harbormint wallet history` shows, and nothing more is \
+             paid. The reserve no longer takes that payee: {why}"
+        );
+        let error = json!({ "code": Error::CashOut(why).code(), "message": message });
+        Ok(Report::of_error(error, Ending::Unfinished, None))
     }
 
     /// Learns the address that pays out, and pays it as `redeem` or `transfer` would.
@@ -122,7 +145,10 @@ impl Visit<'_> {
         };
         let Enrolled { reference, counter, step, cash_out, .. } = match earlier {
             Some(enrolled) => enrolled,
-            None => self.wallet.enrol(&self.network, typed.as_ref()).await?,
+            None => match (self.wallet.enrol(&self.network, typed.as_ref()).await, &order.key) {
+                (Err(Error::CashOut(why)), Some(key)) => return self.refused_payee(key, why).await,
+                (enrolled, _) => enrolled?,
+            },
         };
         let cash_out = cash_out.filter(|_| typed.is_some());
         if !self.amount.0.is_multiple_of(step.0.max(1)) {

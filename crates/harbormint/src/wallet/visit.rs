@@ -26,6 +26,9 @@ use super::{
 /// How long each question may hold up a command that is about something else.
 pub const RESUME_TIMEOUT: Duration = Duration::from_millis(FIRST_QUESTIONS_TIMEOUT_MS);
 
+/// For so long, an equal payment may be the repeat of one that has no token and was never shown.
+const REPEAT_WINDOW_S: u64 = 12 * 3600;
+
 /// One command's use of an open wallet.
 pub struct Visit<'a> {
     pub wallet: Wallet,
@@ -73,8 +76,22 @@ impl Visit<'_> {
         self.news.wind_down = self.wallet.wind_down();
         self.news.needs_backup =
             action.asks_for_backup() && matches!(self.wallet.is_backed_up(), Ok(false));
+        let shown = self.shown_by(action, &outcome);
         self.network.close().await;
+        self.news.shown = shown.map(|number| (self.wallet, number));
         outcome
+    }
+
+    /// The payment that the member will have had once `outcome` is printed.
+    fn shown_by(&self, action: &Action, outcome: &Result<Report, Error>) -> Option<u64> {
+        let has_token = outcome.as_ref().is_ok_and(|it| it.json["token"].is_string());
+        if let Action::Token { number, .. } = *action {
+            return has_token.then_some(number);
+        }
+        let payment = self.wallet.unshown().ok()??;
+        let is_told = outcome.is_ok() || matches!(outcome, Err(Error::Unshown(_)));
+        let needs_token = matches!(payment.kind, Kind::Send | Kind::Lock(_));
+        (if needs_token { has_token } else { is_told }).then_some(payment.number)
     }
 
     /// The request that the command has waited for, and what its token claims to be worth.
@@ -242,6 +259,14 @@ impl Visit<'_> {
             if is_repeat.transpose()? != Some(true) {
                 let to = Recipient::Reserve(Destination::Account(to.parse::<Address>()?.0));
                 self.wallet.refuse_stranding(&self.network, &self.proxy, [to]).await?;
+            }
+        }
+        if let Some(to) = action.unkeyed()? {
+            match self.wallet.refuse_unshown(to, self.amount) {
+                Err(Error::Unshown(first)) if has_lapsed(&first) => {
+                    self.wallet.note_shown(first.number)?;
+                }
+                checked => checked?,
             }
         }
         let (amount, as_offline) = (self.amount, |amount| self.pays_as_offline(amount));
@@ -445,7 +470,7 @@ impl Visit<'_> {
         }
         let is_answered = held.is_ok();
         let report = report::account(&self.wallet, &accounts, held, all)?;
-        if is_answered { self.with_waiting_cash(report).await } else { Ok(report) }
+        if is_answered { self.with_waiting_cash(report, all).await } else { Ok(report) }
     }
 
     async fn check_payment(&mut self, payment: &str) -> Result<Report, Error> {
@@ -496,4 +521,10 @@ impl Visit<'_> {
         }
         Ok(None)
     }
+}
+
+/// Such a payment has arrived with nothing to hand over, and a daily or monthly job must make its next.
+fn has_lapsed(unshown: &Operation) -> bool {
+    unshown.status == Status::Done
+        && unshown.began_at_s + REPEAT_WINDOW_S < harbormint_wallet::now_s()
 }

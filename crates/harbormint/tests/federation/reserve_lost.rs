@@ -159,3 +159,82 @@ fn a_new_reserve_takes_a_true_export_whose_sum_a_statement_has_shown_under_its_i
         assert_eq!(office.keeper("unmatched").trim(), "Unmatched: 0.");
     });
 }
+
+#[test]
+fn a_waiting_cash_out_that_was_taken_for_anothers_payout_is_named_and_given_back() {
+    with_charter(4, euros, async |local, member| {
+        let office @ Office { shell, address, .. } = &Office::open(local);
+        office.keeper(&format!("credit {address} 150.00"));
+        shell.wallet("ada", "deposit 100.00").unwrap();
+        let cash_out =
+            |more: &str| shell.wallet("ada", &format!("cash-out 50.00 --to {THEIRS} {more}"));
+        cash_out("--name Paid --from-account").unwrap();
+        office.export("monday");
+        let id = listed(office, "\"Paid\"");
+        cash_out("--name Waiting").unwrap();
+
+        take_over(local, office, Address(member.federation.account()));
+        wait_until(|| office.keeper("unmatched").contains("holds 50.00"));
+        let old = listed(office, "holds 50.00");
+        assert!(office.keeper("resume-exports monday.xml").contains("by their sums alone"));
+        let list = office.keeper("unmatched");
+        harbormint_known_bug::fails(1781, "it is debited by a guess", || {
+            assert!(list.contains(&old), "it is debited by a guess");
+        });
+        let refusal = office.refused(&format!("assign {old} {address}"));
+        assert!(refusal.contains(&format!("debited for {id} to \"Paid\"")), "{refusal}");
+
+        let reassign = format!("assign {id} {address} --from-records");
+        assert!(office.refused(&reassign).contains("cannot cover"));
+        office.keeper(&format!("credit {address} 60.00 --from-records --reference rest"));
+        assert!(office.refused(&format!("assign {id} {address}")).contains("--from-records"));
+        for _ in 0..2 {
+            office.keeper(&reassign);
+            office.keeper("resume-exports monday.xml");
+        }
+        let holds =
+            |cents: u64| shell.wallet("ada", "account").is_ok_and(|it| it["amount"] == cents);
+        wait_until(|| holds(1000));
+        assert_eq!(listed(office, "holds 50.00"), old);
+        office.keeper(&format!("assign {old} {address}"));
+        wait_until(|| holds(6000));
+    });
+}
+
+#[test]
+fn cash_that_waited_under_the_lost_key_is_listed_and_handed_on() {
+    with_charter(4, euros, async |local, member| {
+        let office @ Office { shell, address, .. } = &Office::open(local);
+        office.keeper(&format!("credit {address} 100.00"));
+        shell.wallet("ada", "deposit 100.00").unwrap();
+        shell.wallet("ada", "cash-out 20.00 --cash").unwrap();
+        take_over(local, office, Address(member.federation.account()));
+        wait_until(|| office.keeper("unmatched").contains("holds 20.00"));
+        wait_until(|| shell.wallet("ada", "account").is_ok_and(|it| it["amount"] == 0));
+
+        let new =
+            shell.wallet("ada", "cash-out 7.00 --cash").unwrap()["cash_out"]["address"].take();
+        office.refused(&format!("assign {} {address}", new.as_str().unwrap()));
+        office.keeper(&format!("assign {} {address}", listed(office, "collected that cash")));
+        assert_eq!(office.keeper("unmatched").trim(), "Unmatched: 0.");
+        wait_until(|| shell.wallet("ada", "account").is_ok_and(|it| it["amount"] == 2000));
+    });
+}
+
+#[test]
+fn a_cash_out_whose_key_has_paid_is_no_failure_when_the_reserve_refuses_its_payee() {
+    with_charter(4, euros, async |local, _| {
+        let office @ Office { shell, address, .. } = &Office::open(local);
+        office.keeper(&format!("credit {address} 100.00"));
+        shell.wallet("ada", "deposit 100.00").unwrap();
+        // So the wallet has no enrolment for its key, as after a cash-out under release 0.5.
+        shell.wallet("ada", &format!("redeem 60.00 --to {address} --key january")).unwrap();
+        let status = |key: &str| {
+            let payee = "--to TR330006100519786457841326 --name Ali";
+            let line =
+                format!("wallet --folder ada --timeout 600 cash-out 60.00 {payee} --key {key}");
+            shell.command(&line).output().unwrap().status.code()
+        };
+        assert_eq!(["february", "january"].map(status), [Some(1), Some(3)]);
+    });
+}
