@@ -452,7 +452,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1068](bug-1068-return-names-the-reserve.md): a returned transfer was shown as the reserve's own, and sent back to it.
 - [1069](bug-1069-import-slows-with-old-transfers.md): an import slowed with every old unmatched transfer.
 - [1070](bug-1070-full-export-hides-the-rest.md): a full export did not tell that more waited.
-- [1071](bug-1071-spent-credit-is-not-undone.md): a reversed credit stays with a member who has paid since. **Open.**
+- [1071](bug-1071-spent-credit-is-not-undone.md): a reversed credit stays with a member who has paid since. **Partly mended.**
 - [1072](bug-1072-small-cash-outs-cost-the-keeper.md): many small cash-outs cost the keeper the bank's charges. **Open.**
 - [1073](bug-1073-debit-books-the-wrong-payout.md): a fee, or the sum of other payouts, booked a payout that the bank had rejected.
 - [1074](bug-1074-details-reverse-again.md): the details of a bare reversal took a second credit.
@@ -462,7 +462,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1078](bug-1078-lost-key-misreads-old-payouts.md): after a lost key a true export was refused, and a later send-back vanished.
 - [1079](bug-1079-booked-debit-is-not-counted.md): `reconcile` passed a short bank after `book`.
 - [1080](bug-1080-sound-files-are-held-back.md): a batch that fits was listed, and a statement's pages were refused.
-- [1081](bug-1081-reversal-takes-the-earlier-credit.md): a reversal undoes an equal credit of a few days before, and its own is listed. **Partly mended.**
+- [1081](bug-1081-reversal-takes-the-earlier-credit.md): a reversal undoes an equal credit of a few days before, and its own is listed.
 - [1090](bug-1090-order-is-paid-twice-after-a-restore.md): a restored shop takes a second payment for one order.
 - [1091](bug-1091-failed-transfer-is-paid-after-a-restore.md): a restored shop pays a refund or payout that had failed.
 - [1092](bug-1092-refunds-exceed-their-order-after-a-restore.md): after a restore, refunds exceed their order.
@@ -590,7 +590,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1484](bug-1484-flood-behind-a-proxy.md): behind a named proxy, one caller had the other members turned away.
 - [1485](bug-1485-slow-line-dials-twice.md): on a slow line without HTTP/2, the wallet took a sound mint for silent.
 - [1486](bug-1486-second-address-is-never-tried.md): a gateway's second address was never tried.
-- [1487](bug-1487-goaway-goes-to-the-guardians.md): an orderly end of an HTTP/2 connection sent a payment to the guardians. **Partly mended.**
+- [1487](bug-1487-goaway-goes-to-the-guardians.md): an orderly end of an HTTP/2 connection sent a payment to the guardians.
 - [1488](bug-1488-socks-proxy-at-port-80.md): a SOCKS proxy with no port was called at port 80.
 - [1490](bug-1490-cash-at-the-counter-is-forgotten.md): the web wallet called words empty whose cash waited at the counter.
 - [1491](bug-1491-teller-is-asked-about-the-last-member.md): the teller's page asked about an earlier member.
@@ -617,7 +617,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1652](bug-1652-leaver-cannot-return.md): a leaver that a reversion seats again cannot start on its last folder. **Open.**
 - [1653](bug-1653-tilt-beside-0-5.md): beside guardians of 0.5, a cheating dealer can stop new notes. **Open.**
 - [1654](bug-1654-words-miss-a-lock.md): the words miss some locks that were taken offline. **Open.**
-- [1655](bug-1655-repeated-send.md): a `send` or `lock` that is killed and run again without `--key` pays twice. **Open.**
+- [1655](bug-1655-repeated-send.md): a `send` or `lock` that is killed and run again without `--key` pays twice.
 - [1656](bug-1656-offline-payment-has-no-proof.md): a payee can deny an offline payment of its request, or keep two. **Open.**
 - [1657](bug-1657-former-guardians-frame.md): f+1 former guardians can frame an honest one. **Open.**
 - [1658](bug-1658-fork-with-the-reserves-help.md): with a leaver and f cheats, the reserve can fork the ledger. **Open.**
@@ -635,3 +635,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1671](bug-1671-payroll-calls-paid-rows-unpaid.md): with the mint silent, a restored wallet called paid rows unpaid.
 - [1672](bug-1672-reconcile-misses-a-notification.md): `reconcile` can call a sound bank short until the next statement. **Open.**
 - [1673](bug-1673-three-texts-were-misread.md): three texts were read in part, with no objection.
+- [1780](bug-1780-accepted-deposit-is-never-collected.md): an accepted deposit stayed pending once a guardian and the reserve were replaced.
+- [1781](bug-1781-lost-key-debits-anothers-cash-out.md): after a lost key, one member's waiting cash-out was taken for another's payout. **Open.**
+- [1782](bug-1782-lost-key-strands-cash.md): after a lost key, cash that waited at the counter was on no list.
+- [1783](bug-1783-upgraded-cash-out-says-unpaid.md): the repeat of a cash-out that release 0.5 had paid ended as a failure.

@@ -1,6 +1,6 @@
 # Bug 1071: a reversed credit stays with a member who has paid since
 
-**Mended** for money that is still in the account. Found while mending [bug 1060](bug-1060-reversal-is-credited.md).
+**Mended** for money that is still in the account, but for one case under "What failed", which has no test. Found while mending [bug 1060](bug-1060-reversal-is-credited.md).
 
 **How it shows.** A member is credited 50.00 and 10.00, and deposits 10.00. The bank then reverses the 50.00. The member still holds it, and can deposit it. The reversal is listed with their address, `reconcile` is short, and their next transfer of 50.00 makes up for it.
 
