@@ -94,7 +94,7 @@ impl Book {
             number += 1;
             count(&mut book.mints, &movement);
             book.bases.note(number, &movement);
-            book.rations.note(&movement);
+            book.rations.note(&movement, &book.identity);
         };
         book.tables.replay(note).map_err(io::Error::other)?;
         book.load_amendments().map_err(io::Error::other)?;
@@ -328,7 +328,7 @@ impl Book {
         count(&mut self.mints, movement);
         tables.add_movement(movement.id(&self.identity.public()), movement)?;
         self.bases.note(tables.length(), movement);
-        self.rations.note(movement);
+        self.rations.note(movement, &self.identity);
         let Some(payee) = to else { return Ok(()) };
         self.keep_enrolled(payee)?;
         self.collect_arrears(payee)

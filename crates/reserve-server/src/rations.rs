@@ -10,9 +10,14 @@ use std::{
     time::Duration,
 };
 
+use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{Account, Amount};
 use harbormint_reserve::{Adjustment, Direction, Holding, Movement, Transfer};
 
+use crate::bank::counter_of;
+
+/// The refusals that an account may have recorded once its whole balance has left.
+const LAST_REFUSALS: u8 = 4;
 /// What a credit or a payout brings.
 const OWN_LINES: u8 = 16;
 /// What all share, at a start and at most. They take about 70 MB.
@@ -23,21 +28,23 @@ const SHARED_LINE_GAP: Duration = Duration::from_secs(10);
 pub(crate) struct Rations {
     /// By a secret hash of the account. A start works them out from the journal.
     own: BTreeMap<u64, u8>,
+    /// What is left of [`LAST_REFUSALS`]. They end the transfers that were told `busy` before.
+    emptied: BTreeMap<u64, u8>,
     hasher: RandomState,
     /// What is left of the shared ration, as the time that it has taken to grow.
     shared: Duration,
-    /// What the last line has taken from a counter. A member can have that credited back for nothing.
-    recalled: Option<Amount>,
+    /// What the last line has taken from a counter. Its member can have that credited back for nothing.
+    recalled: Option<(Account, Amount)>,
 }
 
 impl Rations {
     pub fn new() -> Self {
-        let (own, hasher, recalled) = Default::default();
-        Self { own, hasher, shared: SHARED_LINE_GAP * SHARED_LINES_MAX, recalled }
+        let (own, emptied, hasher, recalled) = Default::default();
+        Self { own, emptied, hasher, shared: SHARED_LINE_GAP * SHARED_LINES_MAX, recalled }
     }
 
-    /// Takes in the journal's next line.
-    pub fn note(&mut self, movement: &Movement) {
+    /// Takes in the next line of the journal of the reserve with this key.
+    pub fn note(&mut self, movement: &Movement, key: &SigningKey) {
         let recalled = self.recalled.take();
         match (movement, movement.flow().unwrap_or_default()) {
             (Movement::Transfer(_), (Some(payer), Some(payee), _)) => {
@@ -57,9 +64,11 @@ impl Rations {
                 }),
                 _,
             ) => {
-                self.recalled = (Holding::of(account) == Some(Holding::Counter)).then_some(amount);
+                self.recalled =
+                    (Holding::of(account) == Some(Holding::Counter)).then_some((account, amount));
             }
-            (Movement::Adjustment(_), (.., amount)) if recalled == Some(amount) => {}
+            (Movement::Adjustment(_), (_, Some(payee), amount))
+                if recalled.is_some_and(|it| it == (counter_of(key, payee), amount)) => {}
             (_, (_, Some(payee), _)) if Holding::of(payee).is_none() => self.give(payee, OWN_LINES),
             _ => {}
         }
@@ -74,9 +83,28 @@ impl Rations {
     /// No money is ever stuck: a whole balance can go to a mint or to a bank, which ends its way here.
     pub fn admit(&mut self, transfer: &Transfer, balance: Amount) -> bool {
         let leaves = transfer.claim.is_some() || Holding::of(transfer.to) == Some(Holding::Bank);
-        leaves && transfer.amount == balance
-            || transfer.from.is_some_and(|it| self.own.contains_key(&self.hasher.hash_one(it)))
-            || self.take_shared()
+        let payer = transfer.from.map(|it| self.hasher.hash_one(it));
+        if leaves && transfer.amount == balance {
+            self.emptied.extend(payer.map(|it| (it, LAST_REFUSALS)));
+            return true;
+        }
+        payer.is_some_and(|it| self.own.contains_key(&it)) || self.take_shared()
+    }
+
+    /// Whether a refusal of `payer`, where `None` is the faucet, may have a line.
+    pub fn has_refusal(&self, payer: Option<Account>) -> bool {
+        self.has_shared()
+            || payer.is_some_and(|it| self.emptied.contains_key(&self.hasher.hash_one(it)))
+    }
+
+    /// Takes that line.
+    pub fn take_refusal(&mut self, payer: Option<Account>) {
+        if !self.take_shared()
+            && let Some(payer) = payer.map(|it| self.hasher.hash_one(it))
+            && let Some(left @ 2..) = self.emptied.remove(&payer)
+        {
+            self.emptied.insert(payer, left - 1);
+        }
     }
 
     /// Takes one of the account's own lines, if it has any.
@@ -85,11 +113,11 @@ impl Rations {
         left.map(|it| self.give(account, it - 1)).is_some()
     }
 
-    pub fn has_shared(&self) -> bool {
+    fn has_shared(&self) -> bool {
         self.shared >= SHARED_LINE_GAP
     }
 
-    pub fn take_shared(&mut self) -> bool {
+    fn take_shared(&mut self) -> bool {
         let has_shared = self.has_shared();
         if has_shared {
             self.shared -= SHARED_LINE_GAP;
@@ -110,7 +138,6 @@ impl Rations {
 
 #[cfg(test)]
 mod tests {
-    use harbormint_crypto::ed25519::SigningKey;
     use harbormint_protocol::{Dealt, Nonce, hash};
     use harbormint_reserve::{Rejection, Terms};
     use rand::SeedableRng;
@@ -158,9 +185,10 @@ mod tests {
 
     #[test]
     fn one_member_does_not_grow_the_journal_without_end() {
-        let (counter, bank) = (Holding::Counter.account([1; 32]), Holding::Bank.account([1; 32]));
+        let bank = Holding::Bank.account([1; 32]);
         for way in ["circle", "new keys", "overdrafts", "deposits", "cash-outs", "recalls"] {
             let ((mut book, mint), mut holder) = (open(), 0);
+            let counter = counter_of(&book.identity, account(0));
             enter(&mut book, Direction::Credit, account(0), TRIES.into());
             for _ in 0..TRIES {
                 let (to, amount) = match way {
@@ -182,6 +210,35 @@ mod tests {
             let lines_each = if way == "recalls" { 3 } else { 1 };
             assert!(book.tables.length() <= 1 + lines_each * LINES_MAX, "{way}");
         }
+    }
+
+    /// A reserve where member 0 has money, and has used up their own ration and the shared one.
+    fn exhausted() -> (Book, Account) {
+        let (mut book, mint) = open();
+        enter(&mut book, Direction::Credit, account(0), 100);
+        while pay(&mut book, 0, account(0), 1) == Ok(true) {}
+        (book, mint)
+    }
+
+    #[test]
+    fn a_deposit_that_was_told_busy_is_refused_once_the_account_is_emptied() {
+        let (mut book, mint) = exhausted();
+        assert_eq!(pay(&mut book, 0, mint, 10), Err(Rejection::Busy));
+        assert_eq!(pay(&mut book, 0, mint, 100), Ok(true));
+        for _ in 0..LAST_REFUSALS {
+            assert_eq!(pay(&mut book, 0, mint, 10), Ok(false));
+        }
+        assert_eq!(pay(&mut book, 0, mint, 10), Err(Rejection::Undecided));
+    }
+
+    #[test]
+    fn a_credit_after_another_members_cash_out_of_that_amount_brings_its_ration() {
+        let (mut book, _) = exhausted();
+        let counter = counter_of(&book.identity, account(2));
+        enter(&mut book, Direction::Credit, counter, 50);
+        enter(&mut book, Direction::Debit, counter, 50);
+        enter(&mut book, Direction::Credit, account(1), 50);
+        assert_eq!(pay(&mut book, 1, account(0), 1), Ok(true));
     }
 
     #[test]

@@ -180,10 +180,12 @@ impl Book {
 
     /// Refuses for a reason that may pass. Without room for a record, the transfer stays undecided.
     fn refuse(&mut self, id: TransferId, transfer: &Transfer, refusal: Refusal) -> Answer<Verdict> {
-        if !self.rations.has_shared() || !self.tables.take_room_for_refusal(transfer.from)? {
+        if !self.rations.has_refusal(transfer.from)
+            || !self.tables.take_room_for_refusal(transfer.from)?
+        {
             return Ok(Err(Rejection::Undecided));
         }
-        self.rations.take_shared();
+        self.rations.take_refusal(transfer.from);
         self.record_refusal(id, refusal)?;
         Ok(Ok(Verdict { transfer: id, refusal: Some(refusal) }))
     }

@@ -166,7 +166,7 @@ impl Book {
     }
 
     pub(super) fn counter_account(&self, member: Account) -> Account {
-        Holding::Counter.account(self.secret_hash("counter", &member))
+        super::counter_of(&self.identity, member)
     }
 
     pub(super) fn reference_of(&self, member: Account) -> String {

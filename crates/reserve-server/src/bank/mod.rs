@@ -29,6 +29,7 @@ use harbormint_bank::{
     orders::{Books, Call, Order, Outcome},
     reference,
 };
+use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{Account, Amount, Nonce, Unit, hash};
 use harbormint_reserve::{Adjustment, Direction, Holding, Movement, Rejection, limits::SUPPLY_MAX};
 use rusqlite::{Params, Result, Row, types::FromSqlError};
@@ -222,7 +223,7 @@ impl Book {
     /// The journal is public, so whatever ties it to a bank account is hashed with the reserve's secret.
     /// A folder from a backup derives the same names.
     fn secret_hash(&self, purpose: &str, value: &impl BorshSerialize) -> [u8; 32] {
-        hash("harbormint/1/reserve/bank", &(self.identity.seed(), purpose, value)).0
+        secret_hash(&self.identity, purpose, value)
     }
 
     /// Where the money of an item that matched nobody is kept.
@@ -270,6 +271,15 @@ impl Book {
     fn json_rows<T: DeserializeOwned>(&self, query: &str, values: impl Params) -> Result<Vec<T>> {
         self.tables.0.prepare_cached(query)?.query_map(values, from_json)?.collect()
     }
+}
+
+fn secret_hash(key: &SigningKey, purpose: &str, value: &impl BorshSerialize) -> [u8; 32] {
+    hash("harbormint/1/reserve/bank", &(key.seed(), purpose, value)).0
+}
+
+/// Where the cash that `member` has asked for waits, at the reserve with this key.
+pub(crate) fn counter_of(key: &SigningKey, member: Account) -> Account {
+    Holding::Counter.account(secret_hash(key, "counter", &member))
 }
 
 fn refused(why: &str) -> Outcome {
