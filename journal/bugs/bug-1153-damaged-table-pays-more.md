@@ -24,4 +24,16 @@ Damage that a running reserve read from its disk was noticed only at its next st
 
 **Tests.** `test_a_running_reserve_does_not_answer_from_a_damaged_row` in `lab/blackbox/test_reserve.py`, and reserve-server: `a_rotten_row_of_a_table_of_any_size_is_neither_changed_nor_replaced_nor_deleted`.
 
-**Still open:** a row of a larger table that is only read, and damage to an index, are noticed at the next start or backup. So `unmatched` can list a wrong amount, and an import can decide by a damaged earlier entry. To check such a table at each call would hold up the guardians' rows. `test_a_running_reserve_does_not_list_a_damaged_row_of_a_large_table` in `lab/blackbox/test_open_reserve.py` is expected to fail.
+## Large tables and indexes
+
+A row of a larger table that was only read, and damage to an index, were noticed at the next start or backup. So `unmatched` could list a wrong amount, and an import could decide by a damaged earlier entry.
+
+**Fix.** `statement` and the bank's commands first check those tables and all their indexes, on a connection of their own to the reserve's database. They refuse if they find damage.
+
+We did not have the reserve check at each call, which would hold up the guardians' rows, and read the tables again for each page of a statement. Views that check each row would take no upsert.
+
+**Cost.** Each such command reads those tables once. We have not timed that at full size.
+
+**Tests.** `test_a_running_reserve_does_not_list_a_damaged_row_of_a_large_table` in `lab/blackbox/test_open_reserve.py`, and reserve-server: `an_index_that_differs_from_its_table_is_found_while_the_reserve_runs`.
+
+**Still open:** a keeper whose `--data` has only the key gets no such check, nor do other callers of the API. The last part of the first test is expected to fail.

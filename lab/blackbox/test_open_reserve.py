@@ -1,5 +1,6 @@
 """Open bugs of the reserve. Each test says what should hold, and is expected to fail."""
 
+import shutil
 import sqlite3
 from contextlib import closing, suppress
 from functools import partial
@@ -7,7 +8,7 @@ from pathlib import Path
 
 from known_bug import fails
 from reserve_town import MIRRORED_ENROLMENTS, AtTheReserve
-from upgrade.mint import until
+from upgrade.mint import RESERVE, until
 from upgrade.town import entry, statement
 from upgrade.wallets import Wallet
 
@@ -45,10 +46,16 @@ class OpenBugs(AtTheReserve):
                     WHERE item ->> '$.transfer.amount' = 500"""
         with closing(sqlite3.connect(self.folder / "data/reserve/reserve.sqlite")) as own, own:
             self.assertEqual(own.execute(damage).rowcount, 1)
-        listed = ""
+        for command in ["unmatched"], ["import", "gifts.xml"], ["statement"]:
+            with self.assertRaisesRegex(AssertionError, "is damaged"):
+                self.town.keeper(*command)
+        # On another machine the keeper has only the key.
+        (self.folder / "laptop").mkdir()
+        shutil.copy(self.folder / "data/reserve/identity.key", self.folder / "laptop")
+        listed, url = "", f"--url=http://{self.mint.address(RESERVE)}"
         # It may stop.
         with suppress(AssertionError):
-            listed = self.town.keeper("unmatched")
+            listed = self.mint.run("reserve", "unmatched", "--data=laptop", url)
         with fails(1153, "it lists 41.96 for 5.00", self.id()):
             self.assertFalse("41.96" in listed, "it lists 41.96 for 5.00")
 

@@ -14,7 +14,7 @@ use rusqlite::{Connection, OpenFlags, config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_
 use zeroize::Zeroizing;
 
 use crate::{
-    book::Book, copies::Anchorage, corruption, mirror::recorder::Recorder, schema, tables,
+    book::Book, copies::Anchorage, corruption, mirror::recorder::Recorder, row_sums, schema, tables,
 };
 
 /// The key of the reserve in `folder`, which is made if there is none yet.
@@ -70,6 +70,25 @@ pub fn registered_mints(folder: &Path) -> io::Result<Vec<Federation>> {
         return Ok(Vec::new());
     }
     read_only(&database).and_then(|it| tables::mints(&it)).map_err(io::Error::other)
+}
+
+/// Fails if the tables of the running reserve in `folder` have damage that it would answer from.
+///
+/// The reserve cannot read its large tables for each call, so the keeper's commands do that for it.
+/// A folder that has only the key passes, and so does a database that this user cannot open.
+pub fn check_tables(folder: &Path) -> io::Result<()> {
+    let database = folder.join(DATABASE);
+    let has_sums = |it: &Connection| it.table_exists(None, "row_sums") == Ok(true);
+    let Some(connection) = read_only(&database).ok().filter(has_sums) else { return Ok(()) };
+    let why = match row_sums::find_unseen_damage(&connection) {
+        Ok(None) => return Ok(()),
+        Ok(Some(table)) => format!("its table {table} is not as it was written"),
+        Err(error) => error.to_string(),
+    };
+    Err(io::Error::other(format!(
+        "{} is damaged: {why}. Stop the reserve, and see \"Restoring a backup\" in docs/reserve.md",
+        database.display()
+    )))
 }
 
 /// A connection that changes nothing, also when it is closed.

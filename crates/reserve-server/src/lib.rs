@@ -37,7 +37,9 @@ mod verdicts;
 use harbormint_protocol::{Federation, Unit};
 
 pub use backup::{Restoration, back_up};
-pub use folder::{confirm, confirm_with_loss, identity, read_key, registered_mints, save_identity};
+pub use folder::{
+    check_tables, confirm, confirm_with_loss, identity, read_key, registered_mints, save_identity,
+};
 pub use local::LocalReserve;
 pub use mirror::{replay::Heard, spare::SpareLog};
 pub use server::{Config, serve, serve_on};

@@ -58,8 +58,7 @@ impl KnownRows {
     /// Fails if a small table differs from what was written to it.
     pub fn check_small(&self, connection: &Connection) -> Result<()> {
         for table in &self.tables {
-            let query = format!("SELECT 1 FROM {table} LIMIT 1 OFFSET {SMALL_ROWS_MAX}");
-            if !connection.prepare_cached(&query)?.exists(())? {
+            if !is_large(connection, table)? {
                 check(connection, table)?;
             }
         }
@@ -147,6 +146,26 @@ pub(crate) fn has_rotted(connection: &Connection) -> Result<bool> {
     Ok(false)
 }
 
+/// The first table with damage that [`KnownRows::check_small`] cannot see: in an index, or in any row of a large one.
+pub(crate) fn find_unseen_damage(connection: &Connection) -> Result<Option<String>> {
+    let _snapshot = connection.unchecked_transaction()?;
+    let query = "SELECT name, sum FROM row_sums, pragma_user_version WHERE version = user_version";
+    for row in connection.prepare(query)?.query_map((), |row| row.try_into())? {
+        let (name, written): (String, i64) = row?;
+        let query = "SELECT * FROM pragma_integrity_check(?)";
+        let verdict: String = connection.query_row(query, [&name], |row| row.get(0))?;
+        if verdict != "ok" || is_large(connection, &name)? && sum(connection, &name)? != written {
+            return Ok(Some(name));
+        }
+    }
+    Ok(None)
+}
+
+fn is_large(connection: &Connection, table: &str) -> Result<bool> {
+    let query = format!("SELECT 1 FROM {table} LIMIT 1 OFFSET {SMALL_ROWS_MAX}");
+    connection.prepare_cached(&query)?.exists(())
+}
+
 fn sum(connection: &Connection, table: &str) -> Result<i64> {
     let mut sum = 0_i64;
     each_hash(connection, table, |row| sum = sum.wrapping_add(row)).map(|()| sum)
@@ -178,6 +197,21 @@ mod tests {
 
     use super::*;
     use crate::folder;
+
+    #[test]
+    fn an_index_that_differs_from_its_table_is_found_while_the_reserve_runs() {
+        let root = tempfile::tempdir().unwrap();
+        let key = folder::identity(root.path()).unwrap();
+        let (mut book, ..) = folder::open(root.path(), key, Terms::PLAY).unwrap();
+        let insert = "INSERT INTO journal_times VALUES (5, 6, 7)";
+        book.transact(|it| it.tables.write(insert, ())).unwrap();
+        folder::check_tables(root.path()).unwrap();
+        let damage = "PRAGMA writable_schema = ON; UPDATE sqlite_schema
+            SET sql = replace(sql, '(length)', '(supply)') WHERE name = 'journal_times_by_length'";
+        book.tables.0.execute_batch(damage).unwrap();
+        let said = folder::check_tables(root.path()).unwrap_err().to_string();
+        assert!(said.contains("is damaged"), "{said}");
+    }
 
     #[test]
     fn a_rotten_row_of_a_table_of_any_size_is_neither_changed_nor_replaced_nor_deleted() {

@@ -143,6 +143,7 @@ impl Command {
         let Options { access, from_records } = self.options();
         let identity = &access.key()?;
         let (keeper, status) = access.greet(identity).await?;
+        access.check_tables()?;
         let unit = status.unit.clone().context("the reserve's mints name no common unit")?;
         let currency_decimals = currency::decimals(&unit)
             .with_context(|| format!("{} is no currency that banks know", unit.code))?;

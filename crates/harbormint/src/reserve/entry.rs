@@ -10,7 +10,7 @@ use harbormint_protocol::{Address, Federation, Invite, Nonce, Unit};
 use harbormint_reserve::{
     Adjustment, Direction, Error, Keeper, Refusal, Rejection, Standing, Status,
 };
-use harbormint_reserve_server::{SpareLog, read_key, registered_mints};
+use harbormint_reserve_server::{SpareLog, check_tables, read_key, registered_mints};
 
 use super::amount;
 use crate::operator::say;
@@ -97,6 +97,11 @@ impl Access {
         Unit::show_on_this_thread(status.unit.clone());
         warn_if_alone(&status);
         Ok((keeper, status))
+    }
+
+    /// For a command whose answer comes from the bank's tables. It reads them all.
+    pub fn check_tables(&self) -> Result<()> {
+        Ok(check_tables(&self.data)?)
     }
 
     pub async fn go_alone(self, is_single_copy: bool) -> Result<()> {

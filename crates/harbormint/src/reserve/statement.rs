@@ -46,6 +46,7 @@ impl Command {
         let (identity, zone) = (self.access.key()?, TimeZone::system());
         let period = sheet::period(self.from, self.to, &zone).context("--to is before --from")?;
         let (keeper, status) = self.access.greet(&identity).await?;
+        self.access.check_tables()?;
         let journal = Journal { keeper, status };
         let (end, closing) = journal.standing_before(period.end).await?;
         let output = BufWriter::new(io::stdout().lock());
