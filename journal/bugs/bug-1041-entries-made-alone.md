@@ -1,6 +1,6 @@
 # Bug 1041: entries that were made alone passed for confirmed, and reached no guardian
 
-**Mended in part.** Found by a separate review, and shown on real programs by a separate test.
+**Mended.** Found by a separate review, and shown on real programs by a separate test.
 
 **How it showed.** After `go-alone` the keeper credited an account, and was told the same as ever. The disk was lost. The restore called itself whole, and the audit passed.
 
@@ -39,16 +39,29 @@ A separate test of these changes found three faults.
 
 - **A restored folder kept the spare log of its backup.** A trial restore that went alone then wrote into the real reserve's, which stopped at its next backup, or took the trial's credits in at a restore. A restored folder now has none until its first backup. `test_a_trial_restore_leaves_the_spare_log_alone` shows it.
 - **Entries that waited for their pin were told before they were copied,** and lost if the spare log took no record. `go-alone` now copies them before it takes the word, and `test_a_spare_log_that_takes_no_record_…` shows the refusal. They are noticed after an image only once the spell's first record follows them, and such a command does not say "not confirmed".
-- **A restore from one folder does not find the spare log of another.** That is open, and `test_a_restore_from_another_folder_finds_what_was_entered_alone` is expected to fail. A record in the mirror could name the spare log's place.
+- **A restore from one folder did not find the spare log of another.** That is mended below.
 
 **What that costs.** One `stat` for each commit. A reserve whose last backup was made by release 0.5, or lies where it cannot write, needs a new backup or `--single-copy` before it goes alone.
 
-**What is left.**
+A reserve that had never had a backup still went alone with no spare log, and so did a restored folder. The drawn test lost entries that way. One rule now holds: **`go-alone` goes on only with a spare log, or with `--single-copy`.**
 
-- A reserve that has never had a backup still goes alone with no spare log, and says so. Release 0.5 documents that use, and the loss of its disk is the loss of its key, which nobody can miss. But with no guardian up, an image erases its entries unnoticed. `test_an_image_of_a_reserve_that_had_never_had_a_backup_does_not_go_alone` is expected to fail. To refuse there too is one condition in `prepare_spare`.
-- So does a restored folder until its first backup, which is the price of keeping trial restores out of the spare log. `nothing_told_is_lost_or_paid_twice_through_drawn_backups_images_lost_disks_and_spells` passed before that change, and is now expected to fail, with the same draws. With other draws its statement differed after a restore, which we take for the same cause and did not trace. `nothing_told_is_lost_or_paid_twice_if_a_backup_follows_each_restore` passes, with other draws. A separate review found it less strict, and read that a lost disk loses such entries too, with no warning at the restore. A restored folder should refuse to go alone without a backup.
-- An image from before the first backup into the spare log's folder does not know where that is. If no guardian has stored the entries, guardians confirm it, and the loss is noticed only at its next backup there. Until then the image and the guardians hold the same bits as if the reserve had been off. The entries must be entered again.
+- **An image of a restored folder.** The keeper who is refused makes a backup and goes alone, so the last image is from before that backup. A restored folder therefore reads the spare logs that its restore has read, until it has one of its own. It never writes them. Their paths are in the new file `spare-logs-read`: `spare-log-path` names the file to write, and in a mirrored table they made the restored rows differ from the lost ones.
+- **Backups in several folders.** Each backup names its spare log, with its last record, in that file and in the spare log before it. The next commit with a line names it in the mirror too, in the new table `spare_logs`. A restore follows all names that are no older than its backup, and says which file is missing. The file's own note shows whether another disk is mounted at the same place.
+- **An outdated folder could empty the spare log.** `go-alone` copied its records there before it refused. This was found by reading, and it now compares first.
+
+| option | why not |
+|---|---|
+| A record of its own for the name | If guardians are down, it is a link that only the next backup has, and a restore from the one before cannot pass it. |
+| Writing to every folder that has had a backup | A disk that is away gets nothing either, and a trial would write to the real one. |
+| A running reserve follows the notes too | A confirmed copy that is tried out would stop the original. |
+
+**What that costs.** A script that runs `go-alone` before any backup needs one, or the option. A backup writes a row to two spare logs, and waits if the earlier disk hangs. A trial restore is outdated once the real reserve has made entries alone. A copy of the folder that is confirmed counts as the reserve, so a restore follows its note too.
+
+**What is left.** In these cases no disk that is read, and no guardian, has a trace of the entries.
+
+- An image from before the first backup into the spare log's folder does not know where that is, unless it was restored from there. If no guardian has stored the entries, guardians confirm it, and the loss is noticed only at its next backup there. Until then the image and the guardians hold the same bits as if the reserve had been off. The entries must be entered again. An image that starts with the spare log's disk away is the same case, until that is mounted.
+- A restore from an earlier backup does not know of a later one in another place, if that could leave no note and the guardians have stored no entry since. It leaves no note if the earlier disk was away, or if the folder was restored in between. Each restore says that it needs the latest backup after a time alone.
 - The same holds, with nothing to notice it by, if no guardian has stored an entry and both disks are lost. The review let that stand as a limit. `test_a_restore_finds_the_spare_log_or_says_that_it_is_missing` asserts the default.
-- With a single copy, guardians of 0.5 show no record, and an image may have other entries confirmed before it hears of the lost ones.
+- With a single copy, which is the keeper's choice, guardians of 0.5 show no record, and an image may have other entries confirmed before it hears of the lost ones.
 
-**The tests.** `lab/blackbox/test_alone.py`: `test_an_image_does_not_erase_a_credit_that_was_made_alone`, `test_a_guardian_that_waits_for_the_mint_stores_what_is_entered_alone` and `test_what_is_entered_with_no_guardian_up_outlasts_an_image_and_the_disk`. For the later fixes, `test_nothing_is_told_alone_once_the_spare_log_cannot_be_written` and `test_an_image_from_before_the_first_backup_finds_the_spare_log`. The model `mirror` does not have spells.
+**The tests.** `lab/blackbox/test_alone.py`: `test_an_image_does_not_erase_a_credit_that_was_made_alone`, `test_a_guardian_that_waits_for_the_mint_stores_what_is_entered_alone` and `test_what_is_entered_with_no_guardian_up_outlasts_an_image_and_the_disk`. For the later fixes, `test_nothing_is_told_alone_once_the_spare_log_cannot_be_written` and `test_an_image_from_before_the_first_backup_finds_the_spare_log`. For the last, `test_an_image_of_a_reserve_that_had_never_had_a_backup_does_not_go_alone`, `test_a_restore_from_another_folder_finds_what_was_entered_alone`, `test_a_restore_learns_from_the_mirror_that_another_disk_has_a_later_backup`, `test_nor_does_an_image_with_a_record_of_its_own`, and harbormint: `nothing_told_is_lost_or_paid_twice_through_drawn_backups_images_lost_disks_and_spells`. The model `mirror` does not have spells.

@@ -1,6 +1,6 @@
 # Bug 1502: `reserve confirm` gave up entries made alone, and did not say so
 
-**Partly mended.** Found by a separate test of the operators' tools.
+**Mended.** Found by a separate test of the operators' tools.
 
 **How it showed.** Only one guardian had a credit that was made alone, and it was off during a restore. Once it was back, the reserve logged that it lacked entries. The manual's next step is `confirm`, which gave them up, and the guardian's copy was then replaced.
 
@@ -14,4 +14,10 @@
 
 **The tests.** `test_an_image_does_not_export_again_what_was_exported_alone` in `lab/blackbox/test_alone.py` first has the plain command refused. `test_an_adoption_does_not_give_up_a_credit_that_was_made_alone` is beside it.
 
-**What is open.** A separate test mounted the spare log's disk only after the reserve's start. `confirm` then refuses, but `recover adopt` passes, and a credit that was made alone is gone. The next start is `outdated`. `follow_backup` compares once for each start and backup, even if the file was absent, and an approval does not compare again. No test in the project shows it.
+**A disk that was mounted late.** A separate test mounted the spare log's disk only after the reserve's start. `recover adopt` passed, and a credit that was made alone was gone. The reserve compared once for each start and backup, and a missing file counted as an empty one.
+
+A file that cannot be read now counts as not compared. An approval of an adoption and `confirm` each read it anew, and refuse if they cannot. A running reserve tries again, so it is outdated soon after the mount.
+
+**What that costs.** A keeper who moves the folder needs the backups' disk, a new backup or `--accept-loss`. The retries need a time, which no existing one gives: an automount of a missing disk can block for a minute, so the next try waits a thousand times as long as the last took.
+
+`test_a_spare_log_that_is_mounted_late_is_read_before_a_copy_is_vouched_for` shows it.

@@ -9,7 +9,6 @@ from contextlib import closing
 from functools import partial
 from pathlib import Path
 
-from known_bug import fails
 from test_town import InTown
 from upgrade.mint import GUARDIANS, RESERVE, together, until
 from upgrade.town import IBAN, IBANS
@@ -126,6 +125,30 @@ class Alone(InTown):
             self.assertIn("Signed", said)
         until("the credits are given up", lambda: self.town.ada("account")["amount"] == 1000)
 
+    def test_a_spare_log_that_is_mounted_late_is_read_before_a_copy_is_vouched_for(self) -> None:
+        usb, away = self.folder / "usb", self.folder / "away"
+        usb.mkdir()
+        self.mint.run("reserve", "backup", "usb/monday.backup", "--data=data/reserve")
+        self.take_image()
+        shutil.rmtree(self.folder / "image/anchor")
+        self.town.keeper("credit", self.town.ada("account")["address"], "1.00", "--reference=lost")
+        self.mint.kill(*(f"guardian-{number}" for number in GUARDIANS))
+        self.credit_alone()
+        usb.rename(away)
+        self.start_image()
+        self.open_the_mint(GUARDIANS)
+        self.assertIn("mounts that disk", self.adopt(0))
+        self.mint.kill("reserve")
+        with self.assertRaisesRegex(AssertionError, "Mount its disk"):
+            self.mint.run("reserve", "confirm", "--data=data/reserve")
+        self.mint.start_reserve()
+        self.until_outdated()
+        away.rename(usb)
+        self.assertIn("confirm --accept-loss", self.adopt(0))
+        self.confirm()
+        for said in together(partial(self.adopt, it) for it in range(5)):
+            self.assertIn("Signed", said)
+
     def adopt(self, operator: int) -> str:
         """Returns what is said once the operator's audit has found a journal to approve."""
 
@@ -177,6 +200,18 @@ class Alone(InTown):
         self.restore("monday")
         self.assertEqual(self.town.ada("account")["amount"], 6000)
 
+    def test_nor_does_an_image_with_a_record_of_its_own(self) -> None:
+        self.go_back_before_the_first_backup()
+        self.mint.run("reserve", "backup", "papers/tuesday.backup", "--data=data/reserve")
+        self.until_outdated()
+        (spare,) = self.folder.glob("papers/*.spare-log")
+        before = newest_record(spare)
+        address = self.town.ada("account")["address"]
+        self.town.keeper("credit", address, "1.00", "--reference=other", "--from-records")
+        with self.assertRaisesRegex(AssertionError, "this folder lacks"):
+            self.town.keeper("go-alone")
+        self.assertEqual(newest_record(spare), before)
+
     def test_an_image_from_before_the_first_backup_finds_the_spare_log(self) -> None:
         self.go_back_before_the_first_backup()
         with self.assertRaisesRegex(AssertionError, "Make a backup"):
@@ -188,7 +223,7 @@ class Alone(InTown):
     def test_an_image_of_a_reserve_that_had_never_had_a_backup_does_not_go_alone(self) -> None:
         (self.folder / "data/reserve/last-backup").unlink()
         self.go_back_before_the_first_backup()
-        with fails(1041, "not raised", self.id()), self.assertRaises(AssertionError):
+        with self.assertRaisesRegex(AssertionError, "Make a backup"):
             self.town.keeper("go-alone")
 
     def test_nothing_is_told_alone_once_the_spare_log_cannot_be_written(self) -> None:
@@ -209,10 +244,16 @@ class Alone(InTown):
     def test_a_trial_restore_leaves_the_spare_log_alone(self) -> None:
         self.mint.run("reserve", "backup", "papers/monday.backup", "--data=data/reserve")
         (spare,) = self.folder.glob("papers/*.spare-log")
+        before = spare.read_bytes()
         self.restore("monday")
         self.close_the_mint()
-        self.credit_alone()
-        self.assertEqual(spare.stat().st_size, 0)
+        with self.assertRaisesRegex(AssertionError, "Make a backup"):
+            self.town.keeper("go-alone")
+        self.credit_alone("--single-copy")
+        (self.folder / "trial").mkdir()
+        self.mint.run("reserve", "backup", "trial/monday.backup", "--data=data/reserve")
+        self.assertIn("It copies each entry", self.credit_alone())
+        self.assertEqual(spare.read_bytes(), before)
 
     def test_a_spare_log_that_takes_no_record_is_found_before_the_keepers_word_is_taken(
         self,
@@ -238,8 +279,52 @@ class Alone(InTown):
             for place in ("papers", "usb")
         ]
         earlier, later = (int(re.findall(r"movement (\d+)", it)[0]) for it in said)
-        with fails(1041, "entries are missing", self.id()):
-            self.assertEqual(earlier, later, "entries are missing")
+        self.assertEqual(earlier, later, "entries are missing")
+
+    def test_an_earlier_backup_reaches_the_spare_log_or_is_refused(self) -> None:
+        backup = partial(self.mint.run, "reserve", "backup", "--data=data/reserve")
+        backup("papers/monday.backup")
+        self.mint.kill(*(f"guardian-{number}" for number in GUARDIANS))
+        self.credit_alone("--single-copy")
+        (spare,) = self.folder.glob("papers/*.spare-log")
+        spare.unlink()
+        backup("papers/tuesday.backup")
+        self.town.keeper("go-alone")
+        self.town.keeper("credit", self.town.ada("account")["address"], "1.00", "--reference=later")
+        self.mint.kill("reserve")
+        self.open_the_mint(GUARDIANS)
+        restore = partial(self.mint.run, "reserve", "restore", "papers/monday.backup")
+        shutil.copy(spare, self.folder / "whole")
+        # As if more records than the spare log takes had reached no guardian.
+        with closing(sqlite3.connect(spare)) as log, log:
+            log.execute("DELETE FROM mirror WHERE number < (SELECT max(number) FROM mirror)")
+        with self.assertRaisesRegex(AssertionError, "Restore your latest backup"):
+            restore("--data=first")
+        self.assertIn("They are left out", restore("--data=first", "--accept-loss"))
+        shutil.copy(self.folder / "whole", spare)
+        self.restore("monday")
+        self.assertEqual(self.town.ada("account")["amount"], 6100)
+
+    def test_a_restore_learns_from_the_mirror_that_another_disk_has_a_later_backup(self) -> None:
+        address, usb = self.town.ada("account")["address"], self.folder / "usb"
+        for day in "monday", "tuesday":
+            usb.mkdir()
+            self.mint.run("reserve", "backup", f"usb/{day}.backup", "--data=data/reserve")
+            self.town.keeper("credit", address, "1.00", f"--reference={day}")
+            usb.rename(self.folder / day)
+        self.until_mirrored()
+        self.mint.kill(*(f"guardian-{number}" for number in GUARDIANS))
+        (self.folder / "tuesday").rename(usb)
+        self.credit_alone()
+        self.mint.kill("reserve")
+        self.open_the_mint(GUARDIANS)
+        whole = self.mint.run("reserve", "restore", "monday/monday.backup", "--data=first")
+        usb.rename(self.folder / "tuesday")
+        (self.folder / "monday").rename(usb)
+        short = self.mint.run("reserve", "restore", "usb/monday.backup", "--data=second")
+        self.assertEqual(["spare-log is missing" in it for it in (whole, short)], [False, True])
+        lengths = [int(re.findall(r"movement (\d+)", it)[0]) for it in (whole, short)]
+        self.assertGreater(*lengths)
 
     def test_a_restore_finds_the_spare_log_or_says_that_it_is_missing(self) -> None:
         self.mint.run("reserve", "backup", "papers/monday.backup", "--data=data/reserve")

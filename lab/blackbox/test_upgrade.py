@@ -199,7 +199,7 @@ class Upgrade(unittest.TestCase):
         until("all serve", lambda: all(mint.page(it, "/federation") for it in GUARDIANS))
         # Empty guardians never open a mint that has had a ledger, so they confirm no reserve.
         url = f"--url=http://{mint.address(RESERVE)}"
-        mint.run("reserve", "go-alone", "--data=data/reserve", url)
+        mint.run("reserve", "go-alone", "--single-copy", "--data=data/reserve", url)
         invite = mint.invite(mint.first_port + GATEWAY)
 
         for name, spendable, at_reserve in [("payer", 31, 50), ("payee", 51, 52)]:

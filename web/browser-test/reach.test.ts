@@ -170,7 +170,8 @@ describe("once a wound-down mint is off", () => {
       (it) => mint.node(it).pid,
     );
     for (const pid of pids) process.kill(pid, "SIGKILL");
-    await until(async () => (invite = /hminvite\w+/.exec(await keeper("go-alone"))?.[0] ?? ""));
+    const goAlone = () => keeper("go-alone", "--single-copy");
+    await until(async () => (invite = /hminvite\w+/.exec(await goAlone())?.[0] ?? ""));
     assert.equal(await atTheReserve(words.moved), "10,000");
     assert.match(await onTheCommandLine("heir", words.moved), /\b10000\b/);
   });

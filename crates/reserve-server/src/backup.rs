@@ -1,6 +1,7 @@
 //! A backup is one file: a snapshot of the database, with the reserve's key in one more table.
 
 use std::{
+    collections::BTreeMap,
     ffi::OsString,
     fs::{self, File, Permissions},
     io,
@@ -77,13 +78,18 @@ pub fn back_up(folder: &Path, file: &Path) -> io::Result<u64> {
             )
         })
     })?;
+    let (backed_up, earlier) = (head.unwrap_or_default().number, SpareLog::of(folder));
     spare.create_for(folder)?;
+    // The backup is good without these notes, and the earlier disk may be away.
+    _ = spare.name_at(&spare, backed_up);
     let stamp = NamedTempFile::new_in(folder)?;
     // The reserve must be able to read it, whoever has made the backup.
     stamp.as_file().set_permissions(Permissions::from_mode(0o644))?;
-    fs::write(&stamp, head.unwrap_or_default().number.to_string())?;
+    fs::write(&stamp, backed_up.to_string())?;
     stamp.persist(folder.join(STAMP))?;
-    spare.assign_to(folder).map(|()| length)
+    spare.assign_to(folder)?;
+    _ = earlier.filter(|it| *it != spare).map(|it| spare.name_at(&it, backed_up));
+    Ok(length)
 }
 
 /// A reserve's folder on its way from a backup. It has no database until this is finished.
@@ -94,6 +100,8 @@ pub struct Restoration {
     draft: TempPath,
     folder: PathBuf,
     commits: u64,
+    /// The number of the backup's last record.
+    backed_up: u64,
     /// The spare log beside the backup. The new folder does not get it, since the restore may be a trial.
     spare: SpareLog,
     /// The one that was made with the backup, which may have been copied elsewhere since. Release 0.5 made none.
@@ -130,22 +138,55 @@ impl Restoration {
         // A draft needs no log beside it.
         book.tables.0.pragma_update(None, "journal_mode", "MEMORY").map_err(io::Error::other)?;
         let spare = SpareLog::beside(file, &book.identity.public())?;
-        let it = Self { book, draft, folder: folder.into(), commits, spare, first_spare };
+        let backed_up = Log(&book.tables.0).head().map_err(io::Error::other)?.number;
+        let it =
+            Self { book, draft, folder: folder.into(), commits, backed_up, spare, first_spare };
         it.replay_spare_logs().map(|()| it)
     }
 
-    /// The spare log that was made with the backup, if it is no longer there.
-    pub fn missing_spare_log(&self) -> Option<&Path> {
-        self.first_spare.as_ref().map(|it| it.0.as_path()).filter(|it| !it.exists())
+    /// The spare logs of this backup and of later ones that are no longer there.
+    pub fn missing_spare_logs(&self) -> io::Result<Vec<PathBuf>> {
+        // Another disk may be mounted at the same place. A backup names its spare log in that file too.
+        let is_there = |(spare, latest): &(SpareLog, u64)| {
+            let is_latest = |(named, at): &(SpareLog, u64)| named == spare && at >= latest;
+            spare.0.exists() && (*latest == self.backed_up || spare.named().iter().any(is_latest))
+        };
+        let missing = self.named_spare_logs()?.into_iter().filter(|it| !is_there(it));
+        Ok(missing.map(|(spare, _)| spare.0).collect())
     }
 
-    fn spare_logs(&self) -> impl Iterator<Item = &SpareLog> {
-        let elsewhere = self.first_spare.iter().filter(|it| **it != self.spare && it.0.exists());
-        elsewhere.chain([&self.spare])
+    /// The spare logs of this backup and of later ones, each with the last record of its latest backup.
+    fn named_spare_logs(&self) -> io::Result<BTreeMap<SpareLog, u64>> {
+        let mut unseen = SpareLog::named_in(&self.book.tables.0).map_err(io::Error::other)?;
+        unseen.extend(self.first_spare.clone().map(|it| (it, self.backed_up)));
+        unseen.extend(self.spare.named());
+        let mut named = BTreeMap::new();
+        while let Some((spare, at)) = unseen.pop() {
+            if at >= self.backed_up && named.get(&spare) < Some(&at) {
+                unseen.extend(spare.named());
+                named.insert(spare, at);
+            }
+        }
+        Ok(named)
     }
 
+    fn spare_logs(&self) -> io::Result<Vec<SpareLog>> {
+        let named = self.named_spare_logs()?.into_keys();
+        let elsewhere = named.filter(|it| *it != self.spare && it.0.exists());
+        Ok(elsewhere.chain([self.spare.clone()]).collect())
+    }
+
+    /// One spare log may go on where another ends.
     fn replay_spare_logs(&self) -> io::Result<()> {
-        self.spare_logs().try_for_each(|it| it.replay(&self.book.tables.0, &self.book.identity))
+        let Book { tables, identity, .. } = &self.book;
+        let head = || Log(&tables.0).head().map_err(io::Error::other);
+        loop {
+            let before = head()?;
+            self.spare_logs()?.iter().try_for_each(|it| it.replay(&tables.0, identity))?;
+            if head()? == before {
+                return Ok(());
+            }
+        }
     }
 
     /// The `named` mint, or else the first that had an account, with the amendments in the backup.
@@ -173,24 +214,30 @@ impl Restoration {
         replay::catch_up(&self.book.tables.0, &self.book.identity, mint, false).await
     }
 
-    /// Adds what the spare log has beyond the mirror. Returns whether it has entries that must be left out.
-    pub fn add_spare_log(&mut self) -> io::Result<bool> {
+    /// Adds what the spare logs have beyond the mirror. Returns those with entries that must be left out.
+    pub fn add_spare_logs(&mut self) -> io::Result<Vec<PathBuf>> {
         let (book, database) = (&self.book, &self.book.tables.0);
         self.replay_spare_logs()?;
+        let (spare_logs, mut left_out) = (self.spare_logs()?, Vec::new());
         let compare = || {
             // The backup may be of a folder that lacked what this one has.
             database.execute("DELETE FROM missed_spells WHERE NOT is_given_up", ())?;
-            let compare =
-                |is_left_out, spare| book.compare_with_spare(spare).map(|it| it || is_left_out);
-            let is_left_out = self.spare_logs().try_fold(false, compare)?;
-            book.give_up_missed_entries().map(|()| is_left_out)
+            for spare in spare_logs {
+                if book.compare_with_last(spare.last().ok().flatten())? {
+                    left_out.push(spare.0);
+                }
+            }
+            book.give_up_missed_entries().map(|()| left_out)
         };
         compare().map_err(io::Error::other)
     }
 
     /// Checks the database and puts it in place. Returns its journal's length.
     pub fn finish(self) -> io::Result<u64> {
+        // The next backup will likely go to one of these places. Until then the folder only reads them.
+        let watched = Vec::from_iter(self.named_spare_logs()?.into_keys().chain([self.spare]));
         let Self { book, draft, folder, commits, .. } = self;
+        SpareLog::watch_from(&folder, &watched)?;
         let database = &book.tables.0;
         database
             .execute("UPDATE reserve SET commits = max(commits, ?)", [commits])

@@ -37,7 +37,8 @@ pub fn save_identity(folder: &Path, key: &SigningKey) -> io::Result<()> {
 
 /// Takes the keeper's word that the stopped reserve in `folder` is to go on, although it may be a copy.
 ///
-/// Returns how many movements its journal has. It fails if the folder is known to lack entries that no pin covers.
+/// Returns how many movements its journal has. It fails if the folder is known to lack entries that no pin covers,
+/// or if its spare log cannot be read.
 pub fn confirm(folder: &Path) -> io::Result<u64> {
     vouch(folder, false)
 }
@@ -50,17 +51,29 @@ pub fn confirm_with_loss(folder: &Path) -> io::Result<u64> {
 fn vouch(folder: &Path, accepts_loss: bool) -> io::Result<u64> {
     let (mut book, anchorage, _, _lock) = open(folder, read_key(folder)?, Terms::default())?;
     let vouch = |book: &mut Book| {
-        book.follow_backup()?;
-        let may_go_on = accepts_loss || !book.misses_entries()?;
-        may_go_on.then(|| book.vouch().map(|()| book.tables.length())).transpose()
+        let unread = book.unread_spare()?;
+        let objection = match book.misses_entries()? {
+            true => Some(
+                "a guardian or the spare log has entries that this folder lacks, such as those made \
+                 alone. Restore again into an empty folder, with all guardians up. To give those \
+                 entries up for good, add --accept-loss"
+                    .into(),
+            ),
+            false => unread.map(|it| {
+                format!(
+                    "the spare log {} cannot be read, and may have entries that were made alone. \
+                     Mount its disk, and repeat this command. If that file is gone for good, make a \
+                     new backup first, or add --accept-loss",
+                    it.0.display()
+                )
+            }),
+        };
+        match objection.filter(|_| !accepts_loss) {
+            Some(why) => Ok(Err(io::Error::other(why))),
+            None => book.vouch().map(|()| Ok(book.tables.length())),
+        }
     };
-    anchorage.transact(&mut book, vouch)?.ok_or_else(|| {
-        io::Error::other(
-            "a guardian or the spare log has entries that this folder lacks, such as those made \
-             alone. Restore again into an empty folder, with all guardians up. To give those \
-             entries up for good, add --accept-loss",
-        )
-    })
+    anchorage.transact(&mut book, vouch)?
 }
 
 /// The mints that have accounts at the stopped reserve in `folder`.

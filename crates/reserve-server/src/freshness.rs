@@ -402,8 +402,9 @@ async fn go_alone<W: Statement + Into<KeepersWord>, const IS_SINGLE_COPY: bool>(
     if word.run != desk.run {
         return Err(Rejection::OtherRun.into());
     }
-    let prepare = |book: &mut Book| Ok((book.follow_backup()?, book.prepare_spare(IS_SINGLE_COPY)));
-    let (misses_entries, is_ready) = desk.work(prepare, ()).await?;
+    let prepare =
+        |book: &mut Book| Ok((book.prepare_spare(IS_SINGLE_COPY)?, book.misses_entries()?));
+    let (is_ready, misses_entries) = desk.work(prepare, ()).await?;
     if misses_entries {
         desk.witnesses.miss_entries();
     }

@@ -32,6 +32,7 @@ const PARTS: &[&str] = &[
     bank::teller::SCHEMA,
     harbormint_mirror::Log::SCHEMA,
     mirror::alone::SCHEMA,
+    mirror::spare::SCHEMA,
 ];
 
 /// A full delivery of payouts changes about 50 MiB of pages. The cache and the write-ahead log take

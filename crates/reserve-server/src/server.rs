@@ -124,7 +124,7 @@ async fn run(
 
     let mints = book.tables.mints().map_err(io::Error::other)?;
     let witnesses = Arc::new(FreshnessSources::new(&mints, witness)?);
-    let compare = |book: &mut Book| book.follow_backup().and(book.misses_entries());
+    let compare = |book: &mut Book| book.unread_spare().and(book.misses_entries());
     if anchorage.transact(&mut book, compare)? {
         witnesses.miss_entries();
     }
@@ -247,11 +247,12 @@ fn keep(
         let work = |book: &mut Book| {
             let length = book.tables.length();
             let tells = calls.drain(..).map(|call| call(book)).collect::<rusqlite::Result<_>>()?;
-            if book.tables.length() > length {
-                book.tables.date_new_lines()?;
-            }
             if book.follow_backup()? {
                 witnesses.miss_entries();
+            }
+            if book.tables.length() > length {
+                book.tables.date_new_lines()?;
+                book.name_spare()?;
             }
             if let Some(recorder) = &mut book.recorder {
                 recorder.set_alone(witnesses.standing() == Standing::Alone);

@@ -218,7 +218,10 @@ fn the_keepers_word_holds_for_one_run_and_only_the_keeper_can_give_it() {
                 assert_eq!(call.send().await.unwrap().status(), 400);
             }
             assert_eq!(reserve.status().await.unwrap().standing, Standing::Waiting);
-            assert_eq!(cast.keeper(&url).go_alone().await.unwrap().standing, Standing::Alone);
+            assert_eq!(
+                cast.keeper(&url).go_alone_with_a_single_copy().await.unwrap().standing,
+                Standing::Alone
+            );
             reserve.transfer(cast.faucet(9, 0)).await.unwrap();
         });
     }
@@ -280,7 +283,7 @@ fn a_reserve_that_is_alone_takes_no_deposit_and_lets_nothing_unmirrored_be_pinne
     let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
     run(&cast, folder.path(), async |reserve, url| {
         pinning(&cast, &reserve, 0..5, reserve.transfer(cast.faucet(9, 0))).await.unwrap();
-        cast.keeper(&url).go_alone().await.unwrap();
+        cast.keeper(&url).go_alone_with_a_single_copy().await.unwrap();
         reserve.transfer(payment(&cast, 0)).await.unwrap();
         reserve.transfer(cast.faucet(9, 1)).await.unwrap();
         assert_eq!(reserve.transfer(cast.deposit(1, 0)).await, Err(UNHEARD));
@@ -299,7 +302,7 @@ fn a_mint_that_has_opened_gets_no_deposit_unheard_although_its_rows_are_gone() {
     database.execute("DELETE FROM guardian_rows", ()).unwrap();
     drop(database);
     run(&cast, folder.path(), async |reserve, url| {
-        cast.keeper(&url).go_alone().await.unwrap();
+        cast.keeper(&url).go_alone_with_a_single_copy().await.unwrap();
         assert_eq!(reserve.transfer(cast.deposit(1, 0)).await, Err(UNHEARD));
     });
 }

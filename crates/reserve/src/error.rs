@@ -86,10 +86,12 @@ pub enum Rejection {
     OtherRow,
     #[error("the account's owner has not asked for this debit")]
     Unasked,
-    #[error("the reserve cannot write a spare log beside its last backup")]
+    #[error(
+        "the reserve has had no backup of this folder, or cannot write the spare log beside its last"
+    )]
     NoSpareLog,
     #[error(
-        "a guardian or the spare log has entries that the reserve's folder lacks, such as those made alone. Its keeper restores it again, or gives them up for good with `harbormint reserve confirm --accept-loss`"
+        "a guardian or the spare log has entries that the reserve's folder lacks, such as those made alone. Its keeper restores it again, or gives them up for good with `harbormint reserve confirm --accept-loss`. Or else the spare log cannot be read: its keeper mounts that disk, or makes a new backup if it is gone"
     )]
     MissesEntries,
 }

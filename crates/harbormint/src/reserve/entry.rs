@@ -118,7 +118,7 @@ impl Access {
             bail!(
                 "{error}, so entries that it made alone could be lost unnoticed. Make a backup to a \
                  folder on another disk that the reserve can write, and repeat this command. If \
-                 there is no such disk, add --single-copy"
+                 there is no such disk, or if this folder is only a trial, add --single-copy"
             );
         }
         match status?.standing {

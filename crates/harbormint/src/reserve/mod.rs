@@ -84,7 +84,7 @@ enum Order {
     ///
     /// You then answer for its folder being the newest. An older one would pay the same money twice.
     GoAlone {
-        /// Go on even if it cannot copy its entries to the spare log. They may then be lost unnoticed.
+        /// Go on even if it has no backup, or cannot copy its entries to the spare log beside that. They may then be lost unnoticed.
         #[arg(long)]
         single_copy: bool,
         #[command(flatten)]
@@ -107,7 +107,7 @@ enum Order {
         /// The reserve's folder.
         #[arg(long, env = "HARBORMINT_DATA")]
         data: PathBuf,
-        /// Go on even if a guardian or the spare log has entries that this folder lacks. They are then lost.
+        /// Go on even if a guardian or the spare log has entries that this folder lacks, or that log cannot be read. They are then lost.
         #[arg(long)]
         accept_loss: bool,
     },

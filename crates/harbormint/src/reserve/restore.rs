@@ -32,7 +32,7 @@ pub struct Command {
     #[arg(long, value_name = "INVITE|URL", value_parser = parse_via)]
     via: Option<Urls>,
 
-    /// Go on even if too few guardians answer. Entries that only the others have are then lost.
+    /// Go on even if too few guardians answer, or a spare log does not fit. Entries that only those have are then lost.
     #[arg(long)]
     accept_loss: bool,
 }
@@ -51,19 +51,30 @@ fn parse_via(text: &str) -> Result<Urls> {
 }
 
 /// Returns the journal's length.
-fn finish(mut restoration: Restoration, left_out: usize) -> Result<u64> {
-    if let Some(file) = restoration.missing_spare_log() {
+fn finish(mut restoration: Restoration, left_out: usize, accepts_loss: bool) -> Result<u64> {
+    let unused = restoration.add_spare_logs()?;
+    for file in restoration.missing_spare_logs()? {
         say(&format!(
-            "The backup's spare log {} is missing. If the reserve has answered alone since the \
-             backup, those entries may be missing too. Then put the latest copy of that file beside \
-             the backup and restore again, or see \"If entries are lost\" in docs/reserve.md.",
+            "The spare log {} is missing, or is not that of the last backup there. If the reserve \
+             has answered alone since this backup, those entries may be missing too. Then mount that \
+             disk, or put the latest copy of that file beside the backup, and restore again. \
+             Otherwise see \"If entries are lost\" in docs/reserve.md.",
             file.display()
         ))?;
     }
-    if restoration.add_spare_log()? && left_out == 0 {
-        say("The backup's spare log has entries that were made alone, and that do not go on \
-             from this journal. They are left out. Restore your latest backup, or see \"If entries \
-             are lost\" in docs/reserve.md.")?;
+    // If the backup's own lines are left out, the guardians have gone on without those entries already.
+    for file in unused.iter().filter(|_| left_out == 0) {
+        let why = format!(
+            "spare log {} has entries that were made alone, and that do not go on from this journal",
+            file.display()
+        );
+        ensure!(
+            accepts_loss,
+            "the {why}. Restore your latest backup. Only to give them up, add --accept-loss"
+        );
+        say(&format!(
+            "The {why}. They are left out: see \"If entries are lost\" in docs/reserve.md."
+        ))?;
     }
     Ok(restoration.finish()?)
 }
@@ -103,7 +114,7 @@ impl Command {
                 "the backup is from before any mint had an account. Give the mint's federation file \
                  as --witness, or --accept-loss if there is no mint yet"
             );
-            return Ok((finish(restoration, 0)?, false, 0));
+            return Ok((finish(restoration, 0, true)?, false, 0));
         };
         self.find_guardians(&witness).await;
         let (mut heard, mut needed) = (restoration.catch_up(&witness).await?, witness.t());
@@ -135,7 +146,7 @@ impl Command {
             failures.join("\n")
         );
         failures.iter().for_each(|it| tracing::warn!("went on without the guardian at {it}"));
-        Ok((finish(restoration, left_out)?, guardians >= needed, left_out))
+        Ok((finish(restoration, left_out, self.accept_loss)?, guardians >= needed, left_out))
     }
 
     /// Has `mint` follow the amendments that say where its guardians are now.

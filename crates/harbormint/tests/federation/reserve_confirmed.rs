@@ -236,7 +236,7 @@ fn the_keepers_word_guards_exports_at_once_and_ends_when_the_guardians_are_back(
         office.statement(&credit("50.00", "A", &office.reference));
         office.keeper(&format!("credit {} 30.00", office.cash_out));
         stop(local, 0..2);
-        office.keeper("go-alone");
+        office.keeper("go-alone --single-copy");
         assert!(office.refused("export monday").contains("resume-exports"));
         start(local, 0..2);
         until_standing(&member, Standing::Confirmed).await;
@@ -318,7 +318,7 @@ fn nothing_confirmed_is_lost_or_paid_twice_through_drawn_images_and_restores() {
                 }
                 _ => {
                     stop(local, 0..2);
-                    office.keeper("go-alone");
+                    office.keeper("go-alone --single-copy");
                     office.keeper(&format!("credit {address} 2.00 --reference alone"));
                     start(local, 0..2);
                     until_standing(&member, Standing::Confirmed).await;

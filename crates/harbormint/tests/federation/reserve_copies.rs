@@ -41,9 +41,10 @@ fn confirm() -> String {
     format!(r#"'{PROGRAM}' reserve confirm --data "$1" >/dev/null"#)
 }
 
+/// For a reserve that may have had no backup.
 pub fn go_alone(local: &Local) -> String {
     let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
-    format!("reserve go-alone --data {} --url {url}", data.display())
+    format!("reserve go-alone --single-copy --data {} --url {url}", data.display())
 }
 
 pub async fn until_standing(member: &Member, standing: Standing) {

@@ -121,19 +121,9 @@ fn back_up(local: &Local, office: &Office, backups: &mut u32) {
     *backups += 1;
 }
 
-#[test]
-fn nothing_told_is_lost_or_paid_twice_if_a_backup_follows_each_restore() {
-    play(true);
-}
-
-/// The default seed draws an image of a restored folder that has gone alone with no backup since.
+/// Each disaster meets the reserve with all guardians, alone with some, and alone with none.
 #[test]
 fn nothing_told_is_lost_or_paid_twice_through_drawn_backups_images_lost_disks_and_spells() {
-    harbormint_known_bug::fails(1041, "the image passes", || play(false));
-}
-
-/// Each disaster meets the reserve with all guardians, alone with some, and alone with none.
-fn play(backs_up_after_restores: bool) {
     with_charter(4, euros, async |local, member| {
         let (office, mut rng, mut backups) = (Office::open(local), seeds::rng(), 0);
         office.keeper(&format!("credit {} 200.00", office.address));
@@ -142,12 +132,17 @@ fn play(backs_up_after_restores: bool) {
         back_up(local, &office, &mut backups);
         let mut rounds = [0, 2, 4].map(|away| [(away, false), (away, true)]).concat();
         rounds.shuffle(&mut rng);
+        let mut backups_at_restore = 0;
         for (away, is_image) in rounds {
             take_image(local);
             until_standing(&member, Standing::Confirmed).await;
             stop(local, 0..away);
             let mut entries = ENTRIES.to_vec();
             if away > 0 {
+                if backups == backups_at_restore {
+                    assert!(office.refused("go-alone").contains("Make a backup"));
+                    back_up(local, &office, &mut backups);
+                }
                 office.keeper("go-alone");
                 entries.truncate(ENTRIES_ALONE);
             }
@@ -179,9 +174,7 @@ fn play(backs_up_after_restores: bool) {
             assert_eq!(books(&office, &told), before);
             told.check(&office);
             local.start_all().unwrap();
-            if backs_up_after_restores {
-                back_up(local, &office, &mut backups);
-            }
+            backups_at_restore = backups;
         }
         told.enter(&office, Entry::Export);
         assert!(office.refused("export last").contains("nothing waits"));

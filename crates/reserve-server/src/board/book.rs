@@ -56,7 +56,9 @@ impl Book {
             return Ok(Err(Rejection::BadSignature));
         }
         // No pin shows those entries to the operators, so only the keeper can give them up.
-        if matches!(approval.motion, Some(Motion::Adopt(_))) && self.misses_entries()? {
+        if matches!(approval.motion, Some(Motion::Adopt(_)))
+            && (self.unread_spare()?.is_some() || self.misses_entries()?)
+        {
             return Ok(Err(Rejection::MissesEntries));
         }
         let board = self.approvals.entry(mint).or_insert_with(|| Approvals::new(self.run));

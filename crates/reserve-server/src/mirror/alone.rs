@@ -15,6 +15,7 @@ use harbormint_crypto::ed25519::SigningKey;
 use harbormint_mirror::{Head, Header, Log, RECORD_BYTES_MAX, Record, Spell};
 use harbormint_protocol::decode;
 use rusqlite::Result;
+use tokio::time::Instant;
 
 use super::{changes, recorder::Recorder, spare::SpareLog};
 use crate::{
@@ -34,6 +35,9 @@ pub(crate) const SCHEMA: &str = "
 
 /// Release 0.5 confirmed changes that moved no money with no line, so no pin covers those either.
 const BEFORE_MARKS: Spell = Spell([0; 8]);
+
+/// A disk that is away can be slow to say so. The book gives it one part in so many of its time.
+const RETRY_PARTS: u32 = 1000;
 
 pub(crate) fn routes() -> Router<Arc<Desk>> {
     Router::new().route("/mirror/last", post(hear_last))
@@ -61,8 +65,13 @@ pub(crate) struct SpareWriter {
     /// The newest record that needs no more copying.
     copied: u64,
     trouble: Option<String>,
-    /// The only file that it may write: the last that it has compared the folder with, and since when it knows that.
-    compared: Option<(SpareLog, SystemTime)>,
+    /// When the backup that it follows has named its spare log.
+    assigned_at: Option<SystemTime>,
+    /// That file, once the folder has been compared with it. It may write no other.
+    compared: Option<SpareLog>,
+    retry_at: Option<Instant>,
+    /// Whether the mirror has been told of it.
+    is_named: bool,
     /// Whether the keeper's word holds without it.
     is_waived: bool,
 }
@@ -70,7 +79,7 @@ pub(crate) struct SpareWriter {
 impl SpareWriter {
     /// Returns whether `write` has succeeded, and logs each new failure.
     fn attempt(&mut self, write: impl FnOnce(&SpareLog) -> Result<()>) -> bool {
-        let Some((spare, _)) = &self.compared else { return false };
+        let Some(spare) = &self.compared else { return false };
         let trouble = write(spare).err().map(|it| it.to_string());
         if let Some(error) = trouble.as_ref().filter(|_| trouble != self.trouble) {
             tracing::error!(error, file = %spare.0.display(), "the spare log cannot be written");
@@ -82,32 +91,65 @@ impl SpareWriter {
 
 impl Book {
     /// Compares the folder with the spare log, once for each backup. Returns whether it lacks entries.
+    ///
+    /// A file that cannot be read is tried again, since its disk may be mounted late.
     pub fn follow_backup(&mut self) -> Result<bool> {
-        let Some(Recorder { folder, spare: writer, .. }) = &self.recorder else { return Ok(false) };
-        let known = writer.compared.as_ref().map(|(_, time)| *time);
-        let time = SpareLog::assigned_at(folder).filter(|it| Some(*it) != known);
-        let Some((time, spare)) = time.and_then(|it| Some((it, SpareLog::of(folder)?))) else {
+        let Some(Recorder { folder, spare: writer, .. }) = &mut self.recorder else {
             return Ok(false);
         };
-        self.compare_with_spare(&spare)?;
-        if let Some(Recorder { spare: writer, .. }) = &mut self.recorder {
-            (writer.compared, writer.copied) = (Some((spare, time)), 0);
+        let time = SpareLog::assigned_at(folder);
+        if time != writer.assigned_at {
+            let is_waived = writer.is_waived;
+            *writer = SpareWriter { assigned_at: time, is_waived, ..SpareWriter::default() };
         }
-        self.misses_entries()
+        let began = Instant::now();
+        let is_due = time.is_some() && writer.compared.is_none() && writer.retry_at < Some(began);
+        let Some(spare) = is_due.then(|| SpareLog::of(folder)).flatten() else { return Ok(false) };
+        match spare.last() {
+            Ok(last) => {
+                writer.compared = Some(spare);
+                self.compare_with_last(last).and(self.misses_entries())
+            }
+            Err(error) => {
+                if writer.retry_at.replace(began + began.elapsed() * RETRY_PARTS).is_none() {
+                    tracing::warn!(%error, file = %spare.0.display(), "the spare log cannot be read");
+                }
+                Ok(false)
+            }
+        }
     }
 
-    /// Whether the keeper's word may be taken. A reserve that has never had a backup has no second disk to ask for.
-    pub fn prepare_spare(&mut self, is_single_copy: bool) -> bool {
-        let Some(Recorder { folder, spare, .. }) = &mut self.recorder else { return true };
-        let is_waived = is_single_copy || spare.compared.is_none() && backup::age(folder).is_none();
+    /// Tells the mirror where the last backup has its spare log, so that a restore from an earlier one finds that.
+    ///
+    /// Only a commit with a line may do this. A record of its own could be the one link that no guardian has stored.
+    pub fn name_spare(&mut self) -> Result<()> {
+        let Some(Recorder { folder, spare: writer, .. }) = &mut self.recorder else {
+            return Ok(());
+        };
+        let is_named = std::mem::replace(&mut writer.is_named, true);
+        let Some(spare) = (!is_named).then(|| SpareLog::of(folder)).flatten() else {
+            return Ok(());
+        };
+        spare.name_in(&self.tables.0, backup::last_record(folder))
+    }
+
+    /// Whether the keeper's word may be taken. It compares first, since the disk may have been changed.
+    pub fn prepare_spare(&mut self, is_single_copy: bool) -> Result<bool> {
+        self.recorder.iter_mut().for_each(|it| it.spare.assigned_at = None);
+        self.follow_backup()?;
+        // Its own records would replace those that it lacks.
+        if self.misses_entries()? {
+            return Ok(false);
+        }
+        let Some(Recorder { folder, spare, .. }) = &mut self.recorder else { return Ok(true) };
         // Entries that wait for their pin are told as soon as the word is taken.
         let (log, backed_up) = (Log(&self.tables.0), backup::last_record(folder));
         let copy = |it: &SpareLog| it.try_writing().and_then(|()| it.extend(log, backed_up));
-        let is_ready = is_waived || spare.attempt(copy);
+        let is_ready = is_single_copy || spare.attempt(copy);
         if is_ready {
-            spare.is_waived = is_waived;
+            spare.is_waived = is_single_copy;
         }
-        is_ready
+        Ok(is_ready)
     }
 
     /// Copies what has been committed alone. Returns whether that may be told.
@@ -140,13 +182,26 @@ impl Book {
         Ok(self.tables.0.execute(insert, [spell.0])? > 0)
     }
 
-    /// [`Self::compare_with`] the last record of `spare`.
-    pub fn compare_with_spare(&self, spare: &SpareLog) -> Result<bool> {
-        let last = spare.last().inspect_err(|error| {
-            tracing::error!(%error, file = %spare.0.display(), "the spare log cannot be read");
-        });
-        let made = last.ok().flatten().and_then(|it| MadeAlone::of(&it, &self.identity));
+    /// [`Self::compare_with`] the last record of a spare log.
+    pub fn compare_with_last(&self, last: Option<Record>) -> Result<bool> {
+        let made = last.and_then(|it| MadeAlone::of(&it, &self.identity));
         made.map_or(Ok(false), |it| self.compare_with(it))
+    }
+
+    /// Compares the folder with its spare log now. Returns that log if it cannot be read.
+    pub fn unread_spare(&self) -> Result<Option<SpareLog>> {
+        let Some(Recorder { folder, .. }) = &self.recorder else { return Ok(None) };
+        let Some(spare) = SpareLog::of(folder) else {
+            // A restored folder has none until its first backup, and this may be an image from before that.
+            for spare in SpareLog::watched_from(folder) {
+                self.compare_with_last(spare.last().ok().flatten())?;
+            }
+            return Ok(None);
+        };
+        match spare.last() {
+            Ok(last) => self.compare_with_last(last).map(|_| None),
+            Err(_) => Ok(Some(spare)),
+        }
     }
 
     /// Whether it lacks entries that were made alone, and that its keeper has not given up.

@@ -2,6 +2,8 @@
 //!
 //! While the reserve is alone there may be no guardian to store a record. The backups' folder is the
 //! only other place that it knows, and the one where a restore begins.
+//!
+//! Backups may go to several folders. Each names its spare log in the one before, and in the mirror.
 
 use std::{
     ffi::OsString,
@@ -17,7 +19,7 @@ use std::{
 
 use harbormint_crypto::ed25519::{PublicKey, SigningKey};
 use harbormint_mirror::{Log, Record};
-use rusqlite::{Connection, OpenFlags, Result};
+use rusqlite::{Connection, OpenFlags, Result, TransactionBehavior};
 use tempfile::NamedTempFile;
 
 use super::changes::Applier;
@@ -25,8 +27,23 @@ use super::changes::Applier;
 /// A file in the reserve's folder, which has the spare log's path.
 const POINTER: &str = "spare-log-path";
 
+/// A file in a restored folder, which has the paths of the spare logs that the restore has read, between zero bytes.
+const WATCHED: &str = "spare-logs-read";
+
+/// A backup's last records may have reached no guardian. A restore from an earlier one needs them here.
+const OVERLAP_RECORDS: u64 = 1000;
+
+/// Where backups have their spare logs, with the last record of the latest backup there.
+/// The reserve's database has this table, and so has each spare log.
+pub(crate) const SCHEMA: &str = "
+    CREATE TABLE IF NOT EXISTS spare_logs (
+        path BLOB PRIMARY KEY,
+        backed_up INTEGER NOT NULL
+    ) STRICT, WITHOUT ROWID;
+";
+
 /// Where the spare log is. Only a backup makes the file, so one that is missing has been lost.
-#[derive(PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SpareLog(pub PathBuf);
 
 impl SpareLog {
@@ -59,16 +76,45 @@ impl SpareLog {
 
     /// Makes it that of the reserve in `folder`.
     pub(crate) fn assign_to(&self, folder: &Path) -> io::Result<()> {
-        let pointer = NamedTempFile::new_in(folder)?;
-        // The reserve must be able to read it, whoever has made the backup.
-        pointer.as_file().set_permissions(Permissions::from_mode(0o644))?;
-        fs::write(&pointer, self.0.as_os_str().as_bytes())?;
-        pointer.as_file().sync_all()?;
-        pointer.persist(folder.join(POINTER))?;
-        File::open(folder)?.sync_all()
+        write_paths(folder, POINTER, std::slice::from_ref(self))
     }
 
-    /// Its newest record. Anybody who can write the file may have put that there.
+    /// Has the reserve in `folder` read these, and never write them, until it has one of its own.
+    pub(crate) fn watch_from(folder: &Path, all: &[Self]) -> io::Result<()> {
+        write_paths(folder, WATCHED, all)
+    }
+
+    pub(crate) fn watched_from(folder: &Path) -> Vec<Self> {
+        let bytes = fs::read(folder.join(WATCHED)).unwrap_or_default();
+        let paths = bytes.split(|it| *it == 0).filter(|it| !it.is_empty());
+        paths.map(|it| Self(OsString::from_vec(it.into()).into())).collect()
+    }
+
+    /// Records in `database` that a backup beside this file ends with record `backed_up`.
+    pub(crate) fn name_in(&self, database: &Connection, backed_up: u64) -> Result<()> {
+        let row = (self.0.as_os_str().as_bytes(), backed_up);
+        database.execute("REPLACE INTO spare_logs VALUES (?, ?)", row).map(drop)
+    }
+
+    /// [`Self::name_in`] the file of `other`, which may be this one.
+    pub(crate) fn name_at(&self, other: &Self, backed_up: u64) -> Result<()> {
+        let other = other.connect()?;
+        other.execute_batch(SCHEMA).and_then(|()| self.name_in(&other, backed_up))
+    }
+
+    /// What [`Self::name_in`] has recorded in `database`.
+    pub(crate) fn named_in(database: &Connection) -> Result<Vec<(Self, u64)>> {
+        let mut query = database.prepare("SELECT path, backed_up FROM spare_logs")?;
+        let path = |bytes| Self(OsString::from_vec(bytes).into());
+        query.query_map((), |row| Ok((path(row.get(0)?), row.get(1)?)))?.collect()
+    }
+
+    /// The spare logs that this file names, if it can be read.
+    pub(crate) fn named(&self) -> Vec<(Self, u64)> {
+        self.connect().and_then(|it| Self::named_in(&it)).unwrap_or_default()
+    }
+
+    /// Its newest record. Anybody who can write the file may have put that there. It fails if the file is missing.
     pub fn last(&self) -> Result<Option<Record>> {
         self.open()?.map_or(Ok(None), |it| Log(&it).last())
     }
@@ -78,13 +124,14 @@ impl SpareLog {
         self.open_to_write()?.pragma_update(None, "user_version", 0)
     }
 
-    /// Durably adds the records of `log` that it lacks, but for the first `backed_up`.
+    /// Durably adds the records of `log` that it lacks, from a little before record `backed_up`.
     pub(crate) fn extend(&self, log: Log, backed_up: u64) -> Result<()> {
         let mut connection = self.open_to_write()?;
-        let transaction = connection.transaction()?;
+        let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         let spare = Log(&transaction);
         let head = spare.head()?;
-        let mut number = backed_up.max(log.find(head)?.map_or(0, |_| head.number));
+        let copied = log.find(head)?.map_or(0, |_| head.number);
+        let mut number = copied.max(backed_up.saturating_sub(OVERLAP_RECORDS));
         while let page @ [_, ..] = &log.page(number)?[..] {
             for record in page {
                 number = spare.put(record)?.number;
@@ -95,6 +142,9 @@ impl SpareLog {
 
     /// Applies the records that go on from the log of `database`, or none of them if one is damaged.
     pub(crate) fn replay(&self, database: &Connection, key: &SigningKey) -> io::Result<()> {
+        if fs::exists(&self.0).is_ok_and(|exists| !exists) {
+            return Ok(());
+        }
         let replay = || {
             let Some(spare) = self.open()? else { return Ok(true) };
             let (transaction, log) = (database.unchecked_transaction()?, Log(database));
@@ -129,17 +179,28 @@ impl SpareLog {
     }
 
     fn open_to_write(&self) -> Result<Connection> {
-        let spare = Connection::open_with_flags(&self.0, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
-        spare.execute_batch("PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON")?;
+        let spare = self.connect()?;
         spare.execute_batch(Log::SCHEMA).map(|()| spare)
     }
 
     fn open(&self) -> Result<Option<Connection>> {
-        if fs::exists(&self.0).is_ok_and(|exists| !exists) {
-            return Ok(None);
-        }
-        // SQLite must write to undo a commit that was cut off. It opens a protected file all the same.
-        let spare = Connection::open_with_flags(&self.0, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+        let spare = self.connect()?;
         Ok(spare.table_exists(None, "mirror")?.then_some(spare))
     }
+
+    fn connect(&self) -> Result<Connection> {
+        // SQLite must write to undo a commit that was cut off. It opens a protected file all the same.
+        let spare = Connection::open_with_flags(&self.0, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+        spare.execute_batch("PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON").map(|()| spare)
+    }
+}
+
+fn write_paths(folder: &Path, name: &str, all: &[SpareLog]) -> io::Result<()> {
+    let draft = NamedTempFile::new_in(folder)?;
+    // The reserve must be able to read it, whoever has made the backup.
+    draft.as_file().set_permissions(Permissions::from_mode(0o644))?;
+    fs::write(&draft, Vec::from_iter(all.iter().map(|it| it.0.as_os_str().as_bytes())).join(&0))?;
+    draft.as_file().sync_all()?;
+    draft.persist(folder.join(name))?;
+    File::open(folder)?.sync_all()
 }

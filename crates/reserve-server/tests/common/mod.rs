@@ -159,7 +159,7 @@ async fn start_waiting(terms: Terms, cast: &Cast, folder: &Path) -> Started {
 /// Starts a server that answers on its keeper's word, since the mint has no guardians that run.
 pub async fn start_alone(terms: Terms, cast: &Cast, folder: &Path) -> Started {
     let started = start_waiting(terms, cast, folder).await;
-    cast.keeper(&started.1).go_alone().await.expect("it has started");
+    cast.keeper(&started.1).go_alone_with_a_single_copy().await.expect("it has started");
     started
 }
 
