@@ -2,11 +2,12 @@
 //!
 //! A span of dates must be a span of the journal, so dates never fall. When the clock steps back,
 //! either it was wrong before or it is wrong now. The dates that lie ahead of it are then set aside, and
-//! their lines count as made at the step. Once the clock has passed those dates again, the side of the
-//! step that has dated more seconds keeps its dates.
+//! their lines count as made at the step. Once the clock has passed those dates again, one side of the
+//! step keeps its dates: see [`Tables::settle_step`].
 
 use harbormint_protocol::Amount;
-use rusqlite::Result;
+use rusqlite::{Result, params_from_iter};
+use tokio::time::Instant;
 
 use crate::tables::Tables;
 
@@ -42,10 +43,17 @@ const BELIEVED: &str = "journal_times AS it WHERE NOT EXISTS (
 /// A smaller step is a clock's correction. Lines keep the last date until it has been made up.
 const STEP_S_MIN: i64 = 60;
 
+/// What both clocks have shown when this run last dated lines. The first of them never steps.
+pub(crate) type LastDating = Option<(Instant, i64)>;
+
 impl Tables {
     /// Dates the lines that have no time yet.
-    pub fn date_new_lines(&self) -> Result<()> {
-        self.date_new_lines_at(self.read("SELECT unixepoch()", (), |row| row.get(0))?.unwrap_or(1))
+    pub fn date_new_lines(&self, last: &mut LastDating) -> Result<()> {
+        let now_s = self.read("SELECT unixepoch()", (), |row| row.get(0))?.unwrap_or(1);
+        let leap_s = last
+            .replace((Instant::now(), now_s))
+            .map_or(0, |(then, then_s)| now_s - then_s - then.elapsed().as_secs().cast_signed());
+        self.date_new_lines_at(now_s, leap_s)
     }
 
     /// The journal's length and the supply before the Unix time `time_s`.
@@ -64,11 +72,12 @@ impl Tables {
         Ok(self.read(&query, [number], |row| row.get(0))?.filter(|it| *it > 0))
     }
 
-    fn date_new_lines_at(&self, now_s: i64) -> Result<()> {
+    /// The clock has been seen to leap ahead by `leap_s` since the last lines.
+    fn date_new_lines_at(&self, now_s: i64, leap_s: i64) -> Result<()> {
         let now_s = now_s.max(1);
         let query = "SELECT * FROM clock_steps WHERE until <= ? ORDER BY length DESC LIMIT 1";
         while let Some(step) = self.read(query, [now_s], |row| row.try_into())? {
-            self.settle_step(step)?;
+            self.settle_step(step, now_s, leap_s)?;
         }
         let query = "SELECT length, time FROM journal_times ORDER BY length DESC LIMIT 1";
         let (length, last_s): (u64, i64) =
@@ -82,14 +91,33 @@ impl Tables {
         self.write("REPLACE INTO journal_times VALUES (?, ?, ?)", row)
     }
 
-    fn settle_step(&self, (length, time_s, until_s): (u64, i64, i64)) -> Result<()> {
+    /// A clock that was ahead has leapt before the step, and one that was behind leaps after it, each by
+    /// at least the step's size. The earlier dates stay if that leap has been seen, or if the dates have
+    /// room only for the second. Otherwise the side that has dated more seconds wins.
+    fn settle_step(&self, step: (u64, i64, i64), now_s: i64, leap_s: i64) -> Result<()> {
+        let (length, time_s, until_s) = step;
+        let time = |query: &str, values: &[i64]| {
+            let time = self.read(query, params_from_iter(values), |row| row.get(0));
+            time.map(Option::<Option<i64>>::flatten)
+        };
+        let gap_before_s = time(
+            "SELECT (SELECT min(time) FROM journal_times WHERE length <= ?1 AND time > ?2) - time
+             FROM journal_times WHERE length <= ?1 AND time BETWEEN 1 AND ?2 ORDER BY time DESC LIMIT 1",
+            &[length.cast_signed(), time_s],
+        )?;
+        let gap_after_s =
+            time("SELECT ? - time FROM journal_times ORDER BY length DESC LIMIT 1", &[now_s])?;
+        // Each reading is rounded to a second.
+        let is_long = |span_s: Option<i64>| span_s >= Some(until_s - time_s - 2);
+        let was_behind = is_long(Some(leap_s)) || is_long(gap_after_s) && !is_long(gap_before_s);
         let before = ("FROM journal_times WHERE length <= ? AND time > ?", time_s);
         let since = ("FROM journal_times WHERE length > ? AND time <= ?", until_s);
         let count = |(rows, time_s)| {
             let query = format!("SELECT count(*) {rows}");
             self.read(&query, (length, time_s), |row| row.get::<_, u64>(0))
         };
-        let (rows, time_s) = if count(before)? > count(since)? { since } else { before };
+        let (rows, time_s) =
+            if was_behind || count(before)? > count(since)? { since } else { before };
         self.write(&format!("DELETE {rows}"), (length, time_s))?;
         self.write("DELETE FROM clock_steps WHERE length = ?", [length])
     }
@@ -109,10 +137,16 @@ mod tests {
 
     /// The day of each line, if the clock has shown these days when they were made.
     fn dated(days: &[i64]) -> Vec<i64> {
+        dated_with_a_last_leap(days, 0)
+    }
+
+    /// The same, if the reserve has seen its clock leap by so many days before the last line.
+    fn dated_with_a_last_leap(days: &[i64], leap: i64) -> Vec<i64> {
         let (database, key) = (Connection::open_in_memory(), SigningKey::from_seed([1; 32]));
         let mut book = Book::open(database.unwrap(), key, Terms::PLAY, 0).unwrap();
-        for day in days {
-            book.mark().and_then(|()| book.tables.date_new_lines_at(day * DAY_S)).unwrap();
+        for (line, day) in (1..).zip(days) {
+            let leap_s = if line == days.len() { leap * DAY_S } else { 0 };
+            book.mark().and_then(|()| book.tables.date_new_lines_at(day * DAY_S, leap_s)).unwrap();
         }
         let time_of = |line| book.tables.time_of(line).unwrap().unwrap().cast_signed();
         let times = Vec::from_iter((1..=days.len() as u64).map(time_of));
@@ -136,8 +170,27 @@ mod tests {
 
     #[test]
     fn nor_does_one_that_was_behind_for_more_lines_than_came_before() {
+        assert_eq!(dated(&[10, 11, 1, 2, 3, 13]), [10, 11, 13, 13, 13, 13]);
+        assert_eq!(dated(&[38, 42, 50, 40, 41, 43, 54]), [38, 42, 50, 54, 54, 54, 54]);
+    }
+
+    #[test]
+    fn a_leap_that_was_seen_decides_where_the_dates_fit_both_stories() {
+        let days = [10, 50, 51, 21, 22, 23, 55];
+        assert_eq!(dated_with_a_last_leap(&days, 0), [10, 21, 21, 21, 22, 23, 55]);
+        assert_eq!(dated_with_a_last_leap(&days, 31), [10, 50, 51, 55, 55, 55, 55]);
+    }
+
+    #[test]
+    fn a_clock_that_was_ahead_from_the_first_line_misdates_no_later_one() {
+        assert_eq!(dated(&[400, 11, 200, 399, 401]), [11, 11, 200, 399, 401]);
+    }
+
+    #[test]
+    fn a_clock_that_stays_behind_until_it_has_passed_the_true_dates_changes_none() {
         harbormint_known_bug::fails(1326, "true dates have changed", || {
-            assert_eq!(dated(&[10, 11, 1, 2, 3, 13])[..2], [10, 11], "true dates have changed");
+            let found = dated(&[5, 11, 12, 9, 10, 11, 12, 13, 17]);
+            assert_eq!(found[..3], [5, 11, 12], "true dates have changed");
         });
     }
 

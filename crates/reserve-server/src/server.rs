@@ -240,7 +240,7 @@ fn keep(
     mirror: &Mirror,
     witnesses: &FreshnessSources,
 ) -> io::Result<()> {
-    let (mut calls, mut last) = (Vec::new(), Instant::now());
+    let (mut calls, mut last, mut dating) = (Vec::new(), Instant::now(), None);
     while waiting.blocking_recv_many(&mut calls, CALLS_PER_COMMIT_MAX) > 0 {
         let began = Instant::now();
         book.rations.grow(began - std::mem::replace(&mut last, began));
@@ -251,7 +251,7 @@ fn keep(
                 witnesses.miss_entries();
             }
             if book.tables.length() > length {
-                book.tables.date_new_lines()?;
+                book.tables.date_new_lines(&mut dating)?;
                 book.name_spare()?;
             }
             if let Some(recorder) = &mut book.recorder {
