@@ -302,7 +302,10 @@ class Alone(InTown):
             restore("--data=first")
         self.assertIn("They are left out", restore("--data=first", "--accept-loss"))
         shutil.copy(self.folder / "whole", spare)
-        self.restore("monday")
+        shutil.rmtree(self.folder / "data/reserve")
+        restore("--data=data/reserve")
+        self.mint.run("reserve", "confirm", "--data=data/reserve")
+        self.mint.start_reserve()
         self.assertEqual(self.town.ada("account")["amount"], 6100)
 
     def test_a_restore_learns_from_the_mirror_that_another_disk_has_a_later_backup(self) -> None:
