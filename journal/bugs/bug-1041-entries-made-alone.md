@@ -1,6 +1,6 @@
 # Bug 1041: entries that were made alone passed for confirmed, and reached no guardian
 
-**Mended.** Found by a separate review, and shown on real programs by a separate test.
+**Mended in part.** Found by a separate review, and shown on real programs by a separate test.
 
 **How it showed.** After `go-alone` the keeper credited an account, and was told the same as ever. The disk was lost. The restore called itself whole, and the audit passed.
 
@@ -47,6 +47,7 @@ A reserve that had never had a backup still went alone with no spare log, and so
 
 - **An image of a restored folder.** The keeper who is refused makes a backup and goes alone, so the last image is from before that backup. A restored folder therefore reads the spare logs that its restore has read, until it has one of its own. It never writes them. Their paths are in the new file `spare-logs-read`: `spare-log-path` names the file to write, and in a mirrored table they made the restored rows differ from the lost ones.
 - **Backups in several folders.** Each backup names its spare log, with its last record, in that file and in the spare log before it. The next commit with a line names it in the mirror too, in the new table `spare_logs`. A restore follows all names that are no older than its backup, and says which file is missing. The file's own note shows whether another disk is mounted at the same place.
+- **A restore into the old folder** kept `last-backup` and `spare-log-path`, which may be of a later backup. It now reads that spare log, and removes both files: `test_a_restore_into_the_old_folder_forgets_its_last_backup`.
 - **An outdated folder could empty the spare log.** `go-alone` copied its records there before it refused. This was found by reading, and it now compares first.
 
 | option | why not |
@@ -57,9 +58,11 @@ A reserve that had never had a backup still went alone with no spare log, and so
 
 **What that costs.** A script that runs `go-alone` before any backup needs one, or the option. A backup writes a row to two spare logs, and waits if the earlier disk hangs. A trial restore is outdated once the real reserve has made entries alone. A copy of the folder that is confirmed counts as the reserve, so a restore follows its note too.
 
+**What is open.** An image that starts while its spare log's disk is away is confirmed by guardians that have stored none of those entries. It is outdated once the disk is mounted, but may have paid twice by then. It does see that the file is missing. We did not have it wait, since a backup disk that is unplugged would then stop every start. The logs in `spare-logs-read` are not tried again while it runs. `test_an_image_that_cannot_read_its_spare_log_shows_no_old_balance` is expected to fail.
+
 **What is left.** In these cases no disk that is read, and no guardian, has a trace of the entries.
 
-- An image from before the first backup into the spare log's folder does not know where that is, unless it was restored from there. If no guardian has stored the entries, guardians confirm it, and the loss is noticed only at its next backup there. Until then the image and the guardians hold the same bits as if the reserve had been off. The entries must be entered again. An image that starts with the spare log's disk away is the same case, until that is mounted.
+- An image from before the first backup into the spare log's folder does not know where that is, unless it was restored from there. If no guardian has stored the entries, guardians confirm it, and the loss is noticed only at its next backup there. Until then the image and the guardians hold the same bits as if the reserve had been off. The entries must be entered again.
 - A restore from an earlier backup does not know of a later one in another place, if that could leave no note and the guardians have stored no entry since. It leaves no note if the earlier disk was away, or if the folder was restored in between. Each restore says that it needs the latest backup after a time alone.
 - The same holds, with nothing to notice it by, if no guardian has stored an entry and both disks are lost. The review let that stand as a limit. `test_a_restore_finds_the_spare_log_or_says_that_it_is_missing` asserts the default.
 - With a single copy, which is the keeper's choice, guardians of 0.5 show no record, and an image may have other entries confirmed before it hears of the lost ones.

@@ -20,7 +20,7 @@ Once the clock has passed them again, the side of the step that has dated more s
 
 **A clock that was behind.** A separate test made two credits under a true clock, and three with the clock 30 days behind. The first two then got the wrong date for good, which release 0.5 did not do. The count of seconds was the only evidence that we used.
 
-A clock that was ahead has leapt before the step, and one that was behind leaps after it, each by at least the step's size. So the earlier dates now stay if the running reserve has seen the second leap against its monotonic clock, or if the dates have a gap for that leap and none for the first. The count decides only the rest. That costs two queries when a step is settled, and no format changes.
+A clock that was ahead has leapt before the step, and one that was behind leaps after it, each by at least the step's size. So the earlier dates now stay if the running reserve has seen the second leap against its monotonic clock, or if it was off in between and the dates have a gap for that leap and none for the first. The count decides only the rest. That costs two queries when a step is settled, and no format changes.
 
 `nor_does_one_that_was_behind_for_more_lines_than_came_before` and `a_leap_that_was_seen_decides_where_the_dates_fit_both_stories` show it.
 
@@ -28,5 +28,7 @@ A clock that was ahead has leapt before the step, and one that was behind leaps 
 
 - The clock stays behind until it has passed the true dates. A clock that was ahead for longer than its error, and is right now, shows the same. `a_clock_that_stays_behind_until_it_has_passed_the_true_dates_changes_none` is expected to fail. To keep both sides until a later leap decides would need another key for `journal_times`.
 - It is set right while the reserve is off, and the true lines followed a quiet spell as long as the step.
+
+The rule for gaps has a price, which a separate review found. If a clock was ahead for longer than its error, and the reserve restarts in a quiet spell that follows the correction, the first true lines get the date of the next entry. A reserve that keeps running knows that there was no leap: `a_quiet_spell_of_a_running_reserve_does_not_pass_for_a_leap`.
 
 To keep the earlier dates in every such case was the first bug. The guardians' clocks could decide, but their reports carry no time.

@@ -16,8 +16,8 @@
 
 **A disk that was mounted late.** A separate test mounted the spare log's disk only after the reserve's start. `recover adopt` passed, and a credit that was made alone was gone. The reserve compared once for each start and backup, and a missing file counted as an empty one.
 
-A file that cannot be read now counts as not compared. An approval of an adoption and `confirm` each read it anew, and refuse if they cannot. A running reserve tries again, so it is outdated soon after the mount.
+A file that cannot be read now counts as not compared. An approval of an adoption and `confirm` each read it anew, and refuse if they cannot. A running reserve tries again, so it is outdated after the mount.
 
-**What that costs.** A keeper who moves the folder needs the backups' disk, a new backup or `--accept-loss`. The retries need a time, which no existing one gives: an automount of a missing disk can block for a minute, so the next try waits a thousand times as long as the last took.
+**What that costs.** A keeper who moves the folder needs the backups' disk, a new backup or `--accept-loss`. The retries need a time, which no existing one gives: an automount of a missing disk can block for a minute, so the next try waits a thousand times as long as the last took, and at most an hour. A last backup in a folder that the reserve cannot enter blocks an adoption until there is one elsewhere.
 
 `test_a_spare_log_that_is_mounted_late_is_read_before_a_copy_is_vouched_for` shows it.

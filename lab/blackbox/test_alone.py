@@ -9,6 +9,7 @@ from contextlib import closing
 from functools import partial
 from pathlib import Path
 
+from known_bug import fails
 from test_town import InTown
 from upgrade.mint import GUARDIANS, RESERVE, together, until
 from upgrade.town import IBAN, IBANS
@@ -148,6 +149,31 @@ class Alone(InTown):
         self.confirm()
         for said in together(partial(self.adopt, it) for it in range(5)):
             self.assertIn("Signed", said)
+
+    def test_an_image_that_cannot_read_its_spare_log_shows_no_old_balance(self) -> None:
+        (self.folder / "usb").mkdir()
+        self.mint.run("reserve", "backup", "usb/monday.backup", "--data=data/reserve")
+        self.take_image()
+        self.mint.kill(*(f"guardian-{number}" for number in GUARDIANS))
+        self.credit_alone()
+        (self.folder / "usb").rename(self.folder / "away")
+        self.start_image()
+        self.open_the_mint(GUARDIANS)
+        amount = self.town.ada("account")["amount"]
+        with fails(1041, "the image has shown a balance", self.id()):
+            self.assertIsNone(amount, "the image has shown a balance")
+
+    def test_a_restore_into_the_old_folder_forgets_its_last_backup(self) -> None:
+        self.mint.run("reserve", "backup", "papers/monday.backup", "--data=data/reserve")
+        self.mint.kill("reserve")
+        for file in self.folder.glob("data/reserve/reserve.sqlite*"):
+            file.unlink()
+        self.mint.run("reserve", "restore", "papers/late.backup", "--data=data/reserve")
+        self.mint.run("reserve", "confirm", "--data=data/reserve")
+        self.mint.start_reserve()
+        self.assertFalse((self.folder / "data/reserve/last-backup").exists())
+        with self.assertRaisesRegex(AssertionError, "Make a backup"):
+            self.town.keeper("go-alone")
 
     def adopt(self, operator: int) -> str:
         """Returns what is said once the operator's audit has found a journal to approve."""

@@ -27,7 +27,7 @@ use crate::{
     folder::{self, DATABASE, commits_in, read_key, read_only, save_identity},
     mirror::{
         replay::{self, Heard},
-        spare::SpareLog,
+        spare::{SpareLog, remove_if_there},
     },
     tables::checksum,
 };
@@ -159,6 +159,7 @@ impl Restoration {
     fn named_spare_logs(&self) -> io::Result<BTreeMap<SpareLog, u64>> {
         let mut unseen = SpareLog::named_in(&self.book.tables.0).map_err(io::Error::other)?;
         unseen.extend(self.first_spare.clone().map(|it| (it, self.backed_up)));
+        unseen.extend(SpareLog::of(&self.folder).map(|it| (it, last_record(&self.folder))));
         unseen.extend(self.spare.named());
         let mut named = BTreeMap::new();
         while let Some((spare, at)) = unseen.pop() {
@@ -238,6 +239,8 @@ impl Restoration {
         let watched = Vec::from_iter(self.named_spare_logs()?.into_keys().chain([self.spare]));
         let Self { book, draft, folder, commits, .. } = self;
         SpareLog::watch_from(&folder, &watched)?;
+        // The folder may have had a later backup, of a database that is lost.
+        remove_if_there(&folder.join(STAMP))?;
         let database = &book.tables.0;
         database
             .execute("UPDATE reserve SET commits = max(commits, ?)", [commits])

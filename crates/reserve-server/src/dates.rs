@@ -52,7 +52,7 @@ impl Tables {
         let now_s = self.read("SELECT unixepoch()", (), |row| row.get(0))?.unwrap_or(1);
         let leap_s = last
             .replace((Instant::now(), now_s))
-            .map_or(0, |(then, then_s)| now_s - then_s - then.elapsed().as_secs().cast_signed());
+            .map(|(then, then_s)| now_s - then_s - then.elapsed().as_secs().cast_signed());
         self.date_new_lines_at(now_s, leap_s)
     }
 
@@ -72,8 +72,8 @@ impl Tables {
         Ok(self.read(&query, [number], |row| row.get(0))?.filter(|it| *it > 0))
     }
 
-    /// The clock has been seen to leap ahead by `leap_s` since the last lines.
-    fn date_new_lines_at(&self, now_s: i64, leap_s: i64) -> Result<()> {
+    /// The clock has leapt ahead by `leap_s` since the last lines, if this run has made those.
+    fn date_new_lines_at(&self, now_s: i64, leap_s: Option<i64>) -> Result<()> {
         let now_s = now_s.max(1);
         let query = "SELECT * FROM clock_steps WHERE until <= ? ORDER BY length DESC LIMIT 1";
         while let Some(step) = self.read(query, [now_s], |row| row.try_into())? {
@@ -92,9 +92,9 @@ impl Tables {
     }
 
     /// A clock that was ahead has leapt before the step, and one that was behind leaps after it, each by
-    /// at least the step's size. The earlier dates stay if that leap has been seen, or if the dates have
-    /// room only for the second. Otherwise the side that has dated more seconds wins.
-    fn settle_step(&self, step: (u64, i64, i64), now_s: i64, leap_s: i64) -> Result<()> {
+    /// at least the step's size. The earlier dates stay if the second has been seen, or if the reserve was off
+    /// and the dates have room only for the second. Otherwise the side that has dated more seconds wins.
+    fn settle_step(&self, step: (u64, i64, i64), now_s: i64, leap_s: Option<i64>) -> Result<()> {
         let (length, time_s, until_s) = step;
         let time = |query: &str, values: &[i64]| {
             let time = self.read(query, params_from_iter(values), |row| row.get(0));
@@ -109,7 +109,10 @@ impl Tables {
             time("SELECT ? - time FROM journal_times ORDER BY length DESC LIMIT 1", &[now_s])?;
         // Each reading is rounded to a second.
         let is_long = |span_s: Option<i64>| span_s >= Some(until_s - time_s - 2);
-        let was_behind = is_long(Some(leap_s)) || is_long(gap_after_s) && !is_long(gap_before_s);
+        let was_behind = match leap_s {
+            Some(_) => is_long(leap_s),
+            None => is_long(gap_after_s) && !is_long(gap_before_s),
+        };
         let before = ("FROM journal_times WHERE length <= ? AND time > ?", time_s);
         let since = ("FROM journal_times WHERE length > ? AND time <= ?", until_s);
         let count = |(rows, time_s)| {
@@ -137,15 +140,15 @@ mod tests {
 
     /// The day of each line, if the clock has shown these days when they were made.
     fn dated(days: &[i64]) -> Vec<i64> {
-        dated_with_a_last_leap(days, 0)
+        dated_with_a_last_leap(days, None)
     }
 
     /// The same, if the reserve has seen its clock leap by so many days before the last line.
-    fn dated_with_a_last_leap(days: &[i64], leap: i64) -> Vec<i64> {
+    fn dated_with_a_last_leap(days: &[i64], leap: Option<i64>) -> Vec<i64> {
         let (database, key) = (Connection::open_in_memory(), SigningKey::from_seed([1; 32]));
         let mut book = Book::open(database.unwrap(), key, Terms::PLAY, 0).unwrap();
         for (line, day) in (1..).zip(days) {
-            let leap_s = if line == days.len() { leap * DAY_S } else { 0 };
+            let leap_s = leap.filter(|_| line == days.len()).map(|it| it * DAY_S);
             book.mark().and_then(|()| book.tables.date_new_lines_at(day * DAY_S, leap_s)).unwrap();
         }
         let time_of = |line| book.tables.time_of(line).unwrap().unwrap().cast_signed();
@@ -177,8 +180,14 @@ mod tests {
     #[test]
     fn a_leap_that_was_seen_decides_where_the_dates_fit_both_stories() {
         let days = [10, 50, 51, 21, 22, 23, 55];
-        assert_eq!(dated_with_a_last_leap(&days, 0), [10, 21, 21, 21, 22, 23, 55]);
-        assert_eq!(dated_with_a_last_leap(&days, 31), [10, 50, 51, 55, 55, 55, 55]);
+        assert_eq!(dated_with_a_last_leap(&days, None), [10, 21, 21, 21, 22, 23, 55]);
+        assert_eq!(dated_with_a_last_leap(&days, Some(31)), [10, 50, 51, 55, 55, 55, 55]);
+    }
+
+    #[test]
+    fn a_quiet_spell_of_a_running_reserve_does_not_pass_for_a_leap() {
+        let found = dated_with_a_last_leap(&[110, 120, 130, 150, 125, 135, 145, 200], Some(0));
+        assert_eq!(found, [110, 120, 125, 125, 125, 135, 145, 200]);
     }
 
     #[test]

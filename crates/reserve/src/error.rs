@@ -91,7 +91,7 @@ pub enum Rejection {
     )]
     NoSpareLog,
     #[error(
-        "a guardian or the spare log has entries that the reserve's folder lacks, such as those made alone. Its keeper restores it again, or gives them up for good with `harbormint reserve confirm --accept-loss`. Or else the spare log cannot be read: its keeper mounts that disk, or makes a new backup if it is gone"
+        "a guardian or the spare log has entries that the reserve's folder lacks, such as those made alone. Its keeper restores it again, or gives them up for good with `harbormint reserve confirm --accept-loss`. Or else the spare log cannot be read: its keeper mounts that disk, or makes a new backup to a folder that the reserve's process can read"
     )]
     MissesEntries,
 }

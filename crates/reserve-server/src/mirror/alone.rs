@@ -8,7 +8,10 @@
 //! Nobody else can seal a record, so one guardian is believed. Each spell counts once, so a cheat that
 //! keeps an abandoned one costs the keeper one command.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use axum::{Extension, Router, body::Bytes, extract::State, routing::post};
 use harbormint_crypto::ed25519::SigningKey;
@@ -38,6 +41,7 @@ const BEFORE_MARKS: Spell = Spell([0; 8]);
 
 /// A disk that is away can be slow to say so. The book gives it one part in so many of its time.
 const RETRY_PARTS: u32 = 1000;
+const RETRY_GAP_MAX: Duration = Duration::from_secs(3600);
 
 pub(crate) fn routes() -> Router<Arc<Desk>> {
     Router::new().route("/mirror/last", post(hear_last))
@@ -111,7 +115,11 @@ impl Book {
                 self.compare_with_last(last).and(self.misses_entries())
             }
             Err(error) => {
-                if writer.retry_at.replace(began + began.elapsed() * RETRY_PARTS).is_none() {
+                if writer
+                    .retry_at
+                    .replace(began + RETRY_GAP_MAX.min(began.elapsed() * RETRY_PARTS))
+                    .is_none()
+                {
                     tracing::warn!(%error, file = %spare.0.display(), "the spare log cannot be read");
                 }
                 Ok(false)

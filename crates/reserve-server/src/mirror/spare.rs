@@ -79,9 +79,10 @@ impl SpareLog {
         write_paths(folder, POINTER, std::slice::from_ref(self))
     }
 
-    /// Has the reserve in `folder` read these, and never write them, until it has one of its own.
+    /// Has the reserve in `folder` read these, and never write them, until its next backup.
     pub(crate) fn watch_from(folder: &Path, all: &[Self]) -> io::Result<()> {
-        write_paths(folder, WATCHED, all)
+        write_paths(folder, WATCHED, all)?;
+        remove_if_there(&folder.join(POINTER))
     }
 
     pub(crate) fn watched_from(folder: &Path) -> Vec<Self> {
@@ -193,6 +194,10 @@ impl SpareLog {
         let spare = Connection::open_with_flags(&self.0, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
         spare.execute_batch("PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON").map(|()| spare)
     }
+}
+
+pub(crate) fn remove_if_there(file: &Path) -> io::Result<()> {
+    if fs::exists(file)? { fs::remove_file(file) } else { Ok(()) }
 }
 
 fn write_paths(folder: &Path, name: &str, all: &[SpareLog]) -> io::Result<()> {
