@@ -160,6 +160,9 @@ impl Restoration {
         let mut unseen = SpareLog::named_in(&self.book.tables.0).map_err(io::Error::other)?;
         unseen.extend(self.first_spare.clone().map(|it| (it, self.backed_up)));
         unseen.extend(SpareLog::of(&self.folder).map(|it| (it, last_record(&self.folder))));
+        // An earlier try may have been killed after it had moved that path there.
+        let watched = SpareLog::watched_from(&self.folder).into_iter().filter(|it| it.0.exists());
+        unseen.extend(watched.map(|it| (it, self.backed_up)));
         unseen.extend(self.spare.named());
         let mut named = BTreeMap::new();
         while let Some((spare, at)) = unseen.pop() {
