@@ -43,9 +43,9 @@ class Alone(InTown):
             self.mint.start_guardian(number)
         self.mint.await_ready(GUARDIANS)
 
-    def until_mirrored(self) -> None:
+    def until_mirrored(self, guardian: int = 0) -> None:
         own = self.folder / "data/reserve/reserve.sqlite"
-        copy = self.folder / "data/guardian-0/mirror/log.sqlite"
+        copy = self.folder / f"data/guardian-{guardian}/mirror/log.sqlite"
         until("a guardian has it", lambda: newest_record(copy) == newest_record(own))
 
     def until_outdated(self) -> None:
@@ -90,7 +90,9 @@ class Alone(InTown):
         self.go_back_after_it_is_mirrored()
         self.confirm()
         self.town.keeper("bank", IBAN, "--name=Another Name")
-        self.until_mirrored()
+        # A guardian that shows its abandoned records later would stop exports once more.
+        for guardian in GUARDIANS:
+            self.until_mirrored(guardian)
         with self.assertRaisesRegex(AssertionError, "resume-exports"):
             self.town.keeper("export", "tuesday")
         self.town.keeper("resume-exports", "monday.xml")
@@ -168,7 +170,8 @@ class Alone(InTown):
         self.mint.kill("reserve")
         for file in self.folder.glob("data/reserve/reserve.sqlite*"):
             file.unlink()
-        self.mint.run("reserve", "restore", "papers/late.backup", "--data=data/reserve")
+        options = ["--data=data/reserve", f"--witness={self.mint.federation}"]
+        self.mint.run("reserve", "restore", "papers/late.backup", *options)
         self.mint.run("reserve", "confirm", "--data=data/reserve")
         self.mint.start_reserve()
         self.assertFalse((self.folder / "data/reserve/last-backup").exists())
