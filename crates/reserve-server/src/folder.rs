@@ -14,7 +14,7 @@ use rusqlite::{Connection, OpenFlags, config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_
 use zeroize::Zeroizing;
 
 use crate::{
-    book::Book, copies::Anchorage, corruption, mirror::recorder::Recorder, schema, tables,
+    book::Book, copies::Anchorage, corruption, mirror::recorder::Recorder, row_sums, schema, tables,
 };
 
 /// The key of the reserve in `folder`, which is made if there is none yet.
@@ -37,7 +37,8 @@ pub fn save_identity(folder: &Path, key: &SigningKey) -> io::Result<()> {
 
 /// Takes the keeper's word that the stopped reserve in `folder` is to go on, although it may be a copy.
 ///
-/// Returns how many movements its journal has. It fails if the folder is known to lack entries that no pin covers.
+/// Returns how many movements its journal has. It fails if the folder is known to lack entries that no pin covers,
+/// or if its spare log cannot be read.
 pub fn confirm(folder: &Path) -> io::Result<u64> {
     vouch(folder, false)
 }
@@ -50,17 +51,29 @@ pub fn confirm_with_loss(folder: &Path) -> io::Result<u64> {
 fn vouch(folder: &Path, accepts_loss: bool) -> io::Result<u64> {
     let (mut book, anchorage, _, _lock) = open(folder, read_key(folder)?, Terms::default())?;
     let vouch = |book: &mut Book| {
-        book.follow_backup()?;
-        let may_go_on = accepts_loss || !book.misses_entries()?;
-        may_go_on.then(|| book.vouch().map(|()| book.tables.length())).transpose()
+        let unread = book.unread_spare()?;
+        let objection = match book.misses_entries()? {
+            true => Some(
+                "a guardian or the spare log has entries that this folder lacks, such as those made \
+                 alone. Restore again into an empty folder, with all guardians up. To give those \
+                 entries up for good, add --accept-loss"
+                    .into(),
+            ),
+            false => unread.map(|it| {
+                format!(
+                    "the spare log {} cannot be read, and may have entries that were made alone. \
+                     Mount its disk, and repeat this command. If that file is gone for good, make a \
+                     new backup first, or add --accept-loss",
+                    it.0.display()
+                )
+            }),
+        };
+        match objection.filter(|_| !accepts_loss) {
+            Some(why) => Ok(Err(io::Error::other(why))),
+            None => book.vouch().map(|()| Ok(book.tables.length())),
+        }
     };
-    anchorage.transact(&mut book, vouch)?.ok_or_else(|| {
-        io::Error::other(
-            "a guardian or the spare log has entries that this folder lacks, such as those made \
-             alone. Restore again into an empty folder, with all guardians up. To give those \
-             entries up for good, add --accept-loss",
-        )
-    })
+    anchorage.transact(&mut book, vouch)?
 }
 
 /// The mints that have accounts at the stopped reserve in `folder`.
@@ -70,6 +83,25 @@ pub fn registered_mints(folder: &Path) -> io::Result<Vec<Federation>> {
         return Ok(Vec::new());
     }
     read_only(&database).and_then(|it| tables::mints(&it)).map_err(io::Error::other)
+}
+
+/// Fails if the tables of the running reserve in `folder` have damage that it would answer from.
+///
+/// The reserve cannot read its large tables for each call, so the keeper's commands do that for it.
+/// A folder that has only the key passes, and so does a database that this user cannot open.
+pub fn check_tables(folder: &Path) -> io::Result<()> {
+    let database = folder.join(DATABASE);
+    let has_sums = |it: &Connection| it.table_exists(None, "row_sums") == Ok(true);
+    let Some(connection) = read_only(&database).ok().filter(has_sums) else { return Ok(()) };
+    let why = match row_sums::find_unseen_damage(&connection) {
+        Ok(None) => return Ok(()),
+        Ok(Some(table)) => format!("its table {table} is not as it was written"),
+        Err(error) => error.to_string(),
+    };
+    Err(io::Error::other(format!(
+        "{} is damaged: {why}. Stop the reserve, and see \"Restoring a backup\" in docs/reserve.md",
+        database.display()
+    )))
 }
 
 /// A connection that changes nothing, also when it is closed.

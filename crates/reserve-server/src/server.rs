@@ -124,7 +124,7 @@ async fn run(
 
     let mints = book.tables.mints().map_err(io::Error::other)?;
     let witnesses = Arc::new(FreshnessSources::new(&mints, witness)?);
-    let compare = |book: &mut Book| book.follow_backup().and(book.misses_entries());
+    let compare = |book: &mut Book| book.unread_spare().and(book.misses_entries());
     if anchorage.transact(&mut book, compare)? {
         witnesses.miss_entries();
     }
@@ -240,18 +240,19 @@ fn keep(
     mirror: &Mirror,
     witnesses: &FreshnessSources,
 ) -> io::Result<()> {
-    let (mut calls, mut last) = (Vec::new(), Instant::now());
+    let (mut calls, mut last, mut dating) = (Vec::new(), Instant::now(), None);
     while waiting.blocking_recv_many(&mut calls, CALLS_PER_COMMIT_MAX) > 0 {
         let began = Instant::now();
         book.rations.grow(began - std::mem::replace(&mut last, began));
         let work = |book: &mut Book| {
             let length = book.tables.length();
             let tells = calls.drain(..).map(|call| call(book)).collect::<rusqlite::Result<_>>()?;
-            if book.tables.length() > length {
-                book.tables.date_new_lines()?;
-            }
             if book.follow_backup()? {
                 witnesses.miss_entries();
+            }
+            if book.tables.length() > length {
+                book.tables.date_new_lines(&mut dating)?;
+                book.name_spare()?;
             }
             if let Some(recorder) = &mut book.recorder {
                 recorder.set_alone(witnesses.standing() == Standing::Alone);

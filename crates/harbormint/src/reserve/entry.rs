@@ -10,7 +10,7 @@ use harbormint_protocol::{Address, Federation, Invite, Nonce, Unit};
 use harbormint_reserve::{
     Adjustment, Direction, Error, Keeper, Refusal, Rejection, Standing, Status,
 };
-use harbormint_reserve_server::{SpareLog, read_key, registered_mints};
+use harbormint_reserve_server::{SpareLog, check_tables, read_key, registered_mints};
 
 use super::amount;
 use crate::operator::say;
@@ -99,6 +99,11 @@ impl Access {
         Ok((keeper, status))
     }
 
+    /// For a command whose answer comes from the bank's tables. It reads them all.
+    pub fn check_tables(&self) -> Result<()> {
+        Ok(check_tables(&self.data)?)
+    }
+
     pub async fn go_alone(self, is_single_copy: bool) -> Result<()> {
         let identity = self.key()?;
         let (keeper, _) = self.greet(&identity).await?;
@@ -113,7 +118,7 @@ impl Access {
             bail!(
                 "{error}, so entries that it made alone could be lost unnoticed. Make a backup to a \
                  folder on another disk that the reserve can write, and repeat this command. If \
-                 there is no such disk, add --single-copy"
+                 there is no such disk, or if this folder is only a trial, add --single-copy"
             );
         }
         match status?.standing {
