@@ -28,6 +28,32 @@ pub struct Inventory {
     /// What its data folder is. A [`SignedInventory`] has this after the signature.
     #[borsh(skip)]
     pub provenance: Provenance,
+    /// The ledger that it had before it entered a later era, if that was longer. This follows too.
+    #[borsh(skip)]
+    pub set_aside: Option<SetAside>,
+}
+
+/// A ledger whose last blocks went to the quarantine when its folder entered a later era.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct SetAside {
+    /// The number of the era that it was of.
+    pub era: u32,
+    /// The height of its last block.
+    pub height: u64,
+}
+
+/// What earlier releases do not say. It takes no bytes where they would have understood the rest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Addendum {
+    provenance: Provenance,
+    #[borsh(serialize_with = "trailing::serialize", deserialize_with = "trailing::deserialize")]
+    set_aside: Option<SetAside>,
+}
+
+impl Addendum {
+    fn of(&Inventory { provenance, set_aside, .. }: &Inventory) -> Self {
+        Self { provenance, set_aside }
+    }
 }
 
 /// Whether a data folder holds every block that its guardian has answered from in this era.
@@ -47,9 +73,8 @@ pub enum Provenance {
 pub struct SignedInventory {
     inventory: Inventory,
     signature: Signature,
-    /// Earlier releases do not say.
     #[borsh(serialize_with = "trailing::serialize", deserialize_with = "trailing::deserialize")]
-    provenance: Provenance,
+    addendum: Addendum,
 }
 
 impl SignedInventory {
@@ -61,7 +86,7 @@ impl SignedInventory {
         inventory: Inventory,
     ) -> Self {
         let signature = identity.sign(&message(federation, nonce, &inventory));
-        Self { provenance: inventory.provenance, inventory, signature }
+        Self { addendum: Addendum::of(&inventory), inventory, signature }
     }
 
     /// The inventory, if `guardian` signed it in answer to `nonce`.
@@ -71,8 +96,8 @@ impl SignedInventory {
         guardian: GuardianId,
         nonce: Nonce,
     ) -> Option<Inventory> {
-        let Self { inventory, signature, provenance } = self;
-        let inventory = Inventory { provenance, ..inventory };
+        let Self { inventory, signature, addendum: Addendum { provenance, set_aside } } = self;
+        let inventory = Inventory { provenance, set_aside, ..inventory };
         let signer = federation.guardian(guardian)?.identity;
         signer.verify(&message(federation, nonce, &inventory), &signature).then_some(inventory)
     }
@@ -80,8 +105,8 @@ impl SignedInventory {
 
 fn message(federation: &Federation, nonce: Nonce, inventory: &Inventory) -> [u8; 32] {
     let said = (federation.id(), nonce, inventory);
-    match inventory.provenance {
-        Provenance::Original => hash("harbormint/1/inventory", &said).0,
+    match Addendum::of(inventory) {
+        none if none == Addendum::default() => hash("harbormint/1/inventory", &said).0,
         other => hash("harbormint/1/inventory", &(said, other)).0,
     }
 }

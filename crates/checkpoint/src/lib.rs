@@ -8,7 +8,7 @@ mod report;
 mod vote;
 
 pub use checkpoint::{Certified, Checkpoint, Endorsement, Heading, digest};
-pub use inventory::{Inventory, Provenance, SignedInventory};
+pub use inventory::{Inventory, Provenance, SetAside, SignedInventory};
 pub use redemptions::{PAGE_REDEMPTIONS_MAX, Redemptions, RedemptionsQuery};
 pub use report::{Credits, PAGE_CREDITS_MAX, Report, Totals};
 pub use vote::{FalseCheckpoint, Vote};

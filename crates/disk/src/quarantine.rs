@@ -161,6 +161,18 @@ impl Quarantine {
         Ok(())
     }
 
+    /// [`Self::take_all`] for sound files. On a real disk it renames them, which takes neither time nor room.
+    pub async fn move_all(
+        &self,
+        disk: &impl Storage,
+        partition: Partition<'_>,
+    ) -> Result<(), Error> {
+        if self.folder.path().is_none() {
+            return self.take_all(disk, partition).await;
+        }
+        partition.names(disk).await?.iter().try_for_each(|name| self.take_unread(partition, name))
+    }
+
     /// Keeps a copy of an open file of `len` bytes, which the caller may then cut or replace.
     pub async fn keep_copy(
         &self,

@@ -131,6 +131,7 @@ pub async fn run_on<E: Runtime>(
     let mut era_file = EraFile::open(&context, &quarantine, &federation, &run_file).await?;
 
     let (eras, answered_height) = (era_file.eras.clone(), era_file.answered_height);
+    let set_aside = era_file.set_aside;
     let seat = Arc::new(stage!(Seat { federation, keys, me, eras }));
 
     // The ledger. It starts out empty, and `follow` fills it from the newest checkpoint.
@@ -347,6 +348,7 @@ pub async fn run_on<E: Runtime>(
         recorder,
         run_file,
         answered_height,
+        set_aside,
         rows: tips
     });
     let freshness = FreshnessCheck::new(

@@ -169,7 +169,12 @@ impl RunNote {
 
     /// The height of the last block that the guardian may have answered from, if the note says.
     pub fn answered_height(&self) -> Option<u64> {
-        matches!(self.run, Run::Open(_)).then_some(self.block.height)
+        self.has_been_open().then_some(self.block.height)
+    }
+
+    /// Whether the guardian has passed the freshness check in the note's era.
+    pub fn has_been_open(&self) -> bool {
+        matches!(self.run, Run::Open(_))
     }
 }
 

@@ -68,6 +68,13 @@ pub enum Objection {
     PastThatEra { guardian: GuardianId, height: u64, end: u64 },
     #[error("the mint has gone back to an earlier era, so a restart takes `--accept-loss`")]
     Reverted,
+    #[error(
+        "guardian {guardian} had blocks up to {height}, which no ledger reaches. It set them aside \
+         when it entered a later era. Start it on a fresh copy of its backup, or put them back as \
+         \"Backups of an earlier era\" in docs/recovering.md says. To give them up, add `--without \
+         {guardian}`"
+    )]
+    SetAside { guardian: GuardianId, height: u64 },
     #[error("this era is not sealed yet")]
     NotSealed,
     #[error("only {0} guardians have sealed, and a restart takes {1}. Try again in a moment")]
@@ -180,8 +187,12 @@ impl Survey {
         without: &BTreeSet<GuardianId>,
     ) -> Result<Motion, Objection> {
         let end = self.eras.end_of(resumed).ok_or(Objection::NoEarlierEra(resumed))?;
-        if let Some((guardian, it)) = self.heeded(without).find(|(_, it)| it.height >= end) {
-            return Err(Objection::PastThatEra { guardian, height: it.height, end });
+        for (guardian, it) in self.heeded(without) {
+            let set_aside = it.set_aside.filter(|it| it.era > resumed);
+            let height = set_aside.map_or(0, |it| it.height).max(it.height);
+            if height >= end {
+                return Err(Objection::PastThatEra { guardian, height, end });
+            }
         }
         if let Some(absent) = self.absent.difference(without).next() {
             return Err(Objection::Absent(*absent));
@@ -196,6 +207,9 @@ impl Survey {
         }
         if self.eras.is_reverted() && !choices.accept_loss {
             return Err(Objection::Reverted);
+        }
+        if let Some(objection) = self.set_aside(&choices.without) {
+            return Err(objection);
         }
         let (guardian, height) = self.longest(&choices.without)?;
         if height < self.secured_height && !choices.accept_loss {
@@ -230,6 +244,16 @@ impl Survey {
             writes_off,
             amendments: None,
         }))
+    }
+
+    /// Objects if the mint has gone back to an era of which a guardian has set aside more than any ledger has.
+    fn set_aside(&self, without: &BTreeSet<GuardianId>) -> Option<Objection> {
+        let era = self.eras.is_reverted().then(|| self.eras.number_at(u64::MAX))?;
+        let longest = self.heeded(without).map(|(_, it)| it.height).max()?;
+        self.heeded(without).find_map(|(guardian, it)| {
+            let it = it.set_aside.filter(|it| u64::from(it.era) == era && it.height > longest)?;
+            Some(Objection::SetAside { guardian, height: it.height })
+        })
     }
 
     /// A sign that the ledger of `own` lacks something that members were told.
@@ -330,6 +354,7 @@ mod tests {
                 answered_height: 0,
                 holds_rows: true,
                 halted_for: None,
+                set_aside: None,
                 provenance: Provenance::Original,
             };
             change(id.0, &mut it);

@@ -84,7 +84,8 @@ pub(crate) async fn fallback<E: Runtime>(
     Ok((!kept.is_empty()).then_some(0))
 }
 
-/// Moves aside the checkpoints that a restart has voided, and the files that only they name.
+/// Moves aside the checkpoints that a restart has voided, or that have another block in the place of
+/// a handover's, and the files that only they name.
 ///
 /// Returns the height of the newest that stays.
 pub(crate) async fn set_aside_void(
@@ -96,7 +97,11 @@ pub(crate) async fn set_aside_void(
     let given_up = eras.reverted_rosters(federation);
     let is_ours = |it: &_| given_up.iter().chain([federation]).any(|mint| is_signed(mint, it));
     let all = load_if(disk, quarantine, is_ours).await?.into_iter();
-    let (void, valid): (Vec<_>, _) = all.partition(|it| is_void(eras, &it.endorsement.heading));
+    let (void, valid): (Vec<_>, _) = all.partition(|it| {
+        let block = it.checkpoint.frontier.block();
+        is_void(eras, &it.endorsement.heading)
+            || eras.handover_at(block.height).is_some_and(|it| it.block.0 != block.digest)
+    });
     let files = |some: &[Certified]| {
         let files = some.iter().flat_map(|it| it.checkpoint.manifest.files());
         BTreeSet::from_iter(files.map(|file| file.hash.to_vec()))

@@ -303,7 +303,10 @@ fn holds(inventory: &Inventory, eras: &Eras) -> String {
     ];
     let notes: String =
         notes.into_iter().filter_map(|(is_so, note)| is_so.then_some(note)).collect();
-    format!("block {height} ({block:.8}), position {}{notes}", ledger.position)
+    let set_aside = inventory.set_aside.map_or_else(String::new, |it| {
+        format!(", has set aside a ledger of era {} with {} blocks", it.era, it.height)
+    });
+    format!("block {height} ({block:.8}), position {}{notes}{set_aside}", ledger.position)
 }
 
 fn describe(motion: &Motion) -> String {

@@ -16,7 +16,7 @@ use super::{
     lane::Logged, own_lane::OwnLane, peers::Peers, salvager, serve, verdict_lag::VerdictLag,
 };
 use crate::{
-    Config, Cut, Error, FinalBlock, Frontier, Runtime, Tip, Validator,
+    Config, Cut, Digest, Error, FinalBlock, Frontier, Runtime, Tip, Validator,
     handle::Undelivered,
     limits::PEER_REQUESTS_MAX,
     log::{Commit, Location, Log, Opened, Record},
@@ -63,6 +63,24 @@ impl<B> Recalled<B> {
     /// The height of the last final block in the log.
     pub fn height(&self) -> u64 {
         self.1.greatest_height
+    }
+
+    /// The digest of its final block at `height`, if it has that block or the next.
+    pub fn digest_at(&self, height: u64) -> Option<Digest> {
+        self.1.commits.iter().rev().find_map(|(Commit { cut, .. }, _)| {
+            match cut.height.checked_sub(height)? {
+                0 => Some(cut.frontier().digest),
+                1 => Some(cut.parent),
+                _ => None,
+            }
+        })
+    }
+
+    /// Waits until nothing has the log open.
+    pub async fn close(self) -> Result<(), Error> {
+        let Opened { log, task, .. } = self.0;
+        drop(log);
+        task.await.map_err(|_| Error::Stopped)?
     }
 }
 

@@ -46,7 +46,7 @@ pub(super) async fn start(
             }
             if let Some(salvage) = &mut salvage
                 && let Ok(slot) = servers[usize::from(peer)].try_reserve()
-                && let Some(answer) = answer(salvage, item, above).await
+                && let Some(answer) = answer(salvage, servers.len(), item, above).await
             {
                 slot.send(answer);
             }
@@ -57,11 +57,14 @@ pub(super) async fn start(
 
 async fn answer(
     salvage: &mut Salvage<impl commonware_runtime::Blob>,
+    guardians: usize,
     item: Item,
     above: u64,
 ) -> Option<Answer> {
+    // A log may be from before a guardian was added or removed. Peers take such a block for a lie.
+    let cut = |digest: &_| salvage.cut(digest).filter(|it| it.tips.len() == guardians);
     let (author, mut tip) = match item {
-        Item::Block(digest) => return ancestors(&digest, above, |digest| salvage.cut(digest)),
+        Item::Block(digest) => return ancestors(&digest, above, cut),
         Item::Batch(author, tip) => (author, tip),
     };
     let (mut batches, mut fits) = (Vec::new(), room_for_batches(crate::PAYLOAD_BYTES_MAX));

@@ -66,6 +66,12 @@ impl Eras {
             .min()
     }
 
+    /// The handover at the block at `height`, if one stands.
+    pub fn handover_at(&self, height: u64) -> Option<&Restart> {
+        let handovers = self.standing().into_iter().filter(|it| it.seating.is_some());
+        handovers.map(|it| it.restart).find(|it| it.height == height)
+    }
+
     /// The last restart that operators have signed at `height` or above, if it stands.
     pub fn last_restart_since(&self, height: u64) -> Option<&Restart> {
         let last = self.standing().into_iter().rfind(|it| it.seating.is_none())?;

@@ -152,6 +152,7 @@ impl Rules {
                     answered_height: 0,
                     holds_rows,
                     halted_for: None,
+                    set_aside: None,
                     provenance: if me.is_copy { Provenance::Copy } else { Provenance::Original },
                 },
             )

@@ -4,13 +4,15 @@ use std::{convert::Infallible, pin::pin, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_macros::select;
+use harbormint_checkpoint::SetAside;
 use harbormint_disk::{Folder, Partition, Quarantine, Register};
-use harbormint_ordering::{self as ordering, BlockRef, EraEnd};
-use harbormint_protocol::{Approval, Eras, Federation, GuardianKeys, Motion};
+use harbormint_ordering::{self as ordering, BlockRef};
+use harbormint_protocol::{Approval, Eras, Federation, GuardianKeys, Motion, trailing};
 use harbormint_recovery::folder::{Run, RunNote};
 use harbormint_reserve::{Board, Minutes};
 use tokio::sync::{mpsc, watch};
 
+use super::old_log::{Parting, loses_blocks};
 use crate::{
     Error, Monitor, RunFile, Runtime,
     checkpoint::store,
@@ -29,6 +31,8 @@ pub(crate) struct EraFile {
     pub eras: Eras,
     /// See [`Inventory::answered_height`](super::Inventory::answered_height).
     pub answered_height: u64,
+    /// See [`Inventory::set_aside`](super::Inventory::set_aside).
+    pub set_aside: Option<SetAside>,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -38,6 +42,8 @@ struct Saved {
     answered_height: u64,
     /// Set while the other files are still those of an earlier era.
     handover: Option<Handover>,
+    #[borsh(serialize_with = "trailing::serialize", deserialize_with = "trailing::deserialize")]
+    set_aside: Option<SetAside>,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -87,7 +93,7 @@ pub(crate) async fn enter(
     // Only the folder that `setup join` has made can say that this guardian has never voted.
     let is_new_voter = !Partition::STANDING.names(context).await?.is_empty();
     let handover = Some(Handover { height: 0, is_new_voter });
-    Ok(register.set(context, Saved { eras, answered_height: 0, handover }).await?)
+    Ok(register.set(context, Saved { eras, handover, ..Saved::default() }).await?)
 }
 
 /// With both copies damaged the file counts as missing, and the eras are learnt again.
@@ -105,7 +111,7 @@ impl EraFile {
         run_file: &RunFile,
     ) -> Result<Self, Error> {
         let mut register = Register::open(context, quarantine, Partition::STATE, FILE).await?;
-        let Saved { eras, answered_height, handover } = saved(&register);
+        let Saved { eras, answered_height, handover, mut set_aside } = saved(&register);
         let note = run_file.read()?;
         match note.and_then(|note| note.at_start(&eras)) {
             now if now == note => {}
@@ -115,34 +121,39 @@ impl EraFile {
         if let Some(Handover { height, is_new_voter }) = handover {
             let checkpoint_height =
                 store::set_aside_void(context, quarantine, federation, &eras).await?;
-            let end = if eras.is_reverted() {
-                EraEnd::Restart
-            } else if let Some(last) = eras.last_restart_since(height) {
+            let restart = eras.last_restart_since(height);
+            if let Some(last) = restart.filter(|_| !eras.is_reverted()) {
                 let start = eras.start_at(last.height.saturating_add(1));
                 lost_history::end_halt_before(context, quarantine, start).await?;
-                EraEnd::Restart
-            } else if checkpoint_height == Some(height) {
-                EraEnd::HandoverAtCheckpoint
-            } else {
-                EraEnd::Handover
-            };
-            // Blocks have a lane for each guardian, so an engine of another size can read none of them.
-            let is_unreadable =
-                eras.has_resized_since(height) && end != EraEnd::HandoverAtCheckpoint;
-            for end in
-                [end].into_iter().chain(is_unreadable.then_some(EraEnd::HandoverAtCheckpoint))
-            {
-                ordering::hand_over(
-                    context.child("handover"),
-                    quarantine,
-                    (height, end),
-                    is_new_voter,
-                )
-                .await?;
             }
-            register
-                .set(context, Saved { eras: eras.clone(), answered_height, handover: None })
-                .await?;
+            let ended = eras.handover_at(height);
+            let was_open = |era| note.is_some_and(|it| it.era == era && it.has_been_open());
+            let parting = Parting {
+                height,
+                handover_block: ended.map(|it| it.block.0),
+                was_open: ended.is_some_and(|it| was_open(it.previous)),
+                checkpoint_height: checkpoint_height.unwrap_or(0),
+                is_restarted: restart.is_some() || eras.is_reverted(),
+                is_resized: eras.has_resized_since(height),
+            };
+            let mut log = None;
+            if !parting.is_routine() {
+                log = ordering::look_at_log(context.child("old_log"), quarantine, height).await?;
+            }
+            let fate = parting.fate(log);
+            let mut now = Saved { eras: eras.clone(), answered_height, handover, set_aside };
+            // The blocks that a reversion takes away are of the eras that it has given up.
+            if let Some((last, _)) =
+                log.filter(|it| loses_blocks(fate, it.0) && !eras.is_reverted())
+            {
+                let era = eras.number_at(height) as u32;
+                set_aside = set_aside.max(Some(SetAside { era, height: last }));
+                now.set_aside = set_aside;
+                register.set(context, now.clone()).await?;
+            }
+            let kept = (fate, parting.is_restarted);
+            ordering::hand_over(context.child("handover"), quarantine, kept, is_new_voter).await?;
+            register.set(context, Saved { handover: None, ..now }).await?;
             tracing::info!(
                 era = eras.restarts().count(),
                 height,
@@ -151,7 +162,7 @@ impl EraFile {
         }
         let answered_height =
             run_file.read()?.and_then(|it| it.answered_height()).unwrap_or(answered_height);
-        Ok(Self { register, run_file: run_file.clone(), eras, answered_height })
+        Ok(Self { register, run_file: run_file.clone(), eras, answered_height, set_aside })
     }
 
     /// For a folder with a checkpoint that no known roster has signed: it may have lost this file.
@@ -179,7 +190,8 @@ impl EraFile {
         let Some(height) = height else { return Ok(()) };
         // The folder has been in a later era, and may have voted there.
         let handover = Some(Handover { height, is_new_voter: false });
-        self.register.set(context, Saved { eras, answered_height: 0, handover }).await?;
+        let saved = Saved { eras, answered_height: 0, handover, set_aside: self.set_aside };
+        self.register.set(context, saved).await?;
         tracing::warn!("the data folder had lost its era, which others have shown: starting again");
         Err(Error::Handover)
     }
@@ -215,7 +227,8 @@ impl EraFile {
         let (era, sealed) = (eras.restarts().count(), eras.is_sealed());
         let note = self.run_file.read()?.filter(|it| it.era == eras.current());
         let answered_height = note.and_then(|it| it.answered_height()).unwrap_or(0);
-        self.register.set(&context, Saved { eras, answered_height, handover }).await?;
+        let saved = Saved { eras, answered_height, handover, set_aside: self.set_aside };
+        self.register.set(&context, saved).await?;
         tracing::warn!(era, sealed, "the operators have ended or begun an era: starting again");
         Err(Error::Handover)
     }

@@ -7,7 +7,7 @@
 //! | leave the era, and catch up with the longest ledger | each guardian | `handover.rs`, `gossip.rs` |
 //! | say what it holds | each guardian | [`Inventory`] |
 //! | approve a restart at that block | t operators | [`Survey`] |
-//! | begin a new engine there | each guardian | `handover.rs` |
+//! | begin a new engine there | each guardian | `handover.rs`, `old_log.rs` |
 //!
 //! A guardian's [`Eras`](harbormint_protocol::Eras) never change while it runs. When it learns of a
 //! later step, it saves that and starts again. So a handover is a start like any other, and a crash
@@ -15,6 +15,7 @@
 
 pub(crate) mod gossip;
 pub(crate) mod handover;
+mod old_log;
 pub(crate) mod pledge;
 #[cfg(test)]
 mod tests;

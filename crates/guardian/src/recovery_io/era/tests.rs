@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use harbormint_checkpoint::SignedInventory;
+use harbormint_checkpoint::{SetAside, SignedInventory};
 use harbormint_crypto::ed25519::Signature;
 use harbormint_ordering::{Cut, FinalBlock, Tip};
 use harbormint_protocol::{
@@ -56,7 +56,7 @@ fn tell(n: usize, restarts: u64) {
 }
 
 /// The bytes of a signed inventory, once this release has read it back whole.
-fn inventory(provenance: Provenance) -> Vec<u8> {
+fn inventory(provenance: Provenance, set_aside: Option<SetAside>) -> Vec<u8> {
     let (block, nonce, federation) = (Digest([0; 32]), Nonce([0; 32]), &DEALT.federation);
     let it = Inventory {
         era: Era::FIRST,
@@ -68,6 +68,7 @@ fn inventory(provenance: Provenance) -> Vec<u8> {
         holds_rows: true,
         halted_for: None,
         provenance,
+        set_aside,
     };
     let signed = SignedInventory::new(&DEALT.guardians[0].identity, federation, nonce, it.clone());
     let read = decode::<SignedInventory>(&encode(&signed)).unwrap();
@@ -77,7 +78,9 @@ fn inventory(provenance: Provenance) -> Vec<u8> {
 
 #[test]
 fn an_inventory_grows_only_by_what_an_earlier_release_could_not_say() {
-    let plain = inventory(Provenance::Original);
+    let plain = inventory(Provenance::Original, None);
     assert!(decode::<(Inventory, Signature)>(&plain).is_ok());
-    assert_eq!(inventory(Provenance::Copy).len(), plain.len() + 1);
+    assert_eq!(inventory(Provenance::Copy, None).len(), plain.len() + 1);
+    let set_aside = Some(SetAside { era: 1, height: 12 });
+    assert_eq!(inventory(Provenance::Original, set_aside).len(), plain.len() + 14);
 }

@@ -4,6 +4,7 @@
 
 use std::{sync::Arc, time::SystemTime};
 
+use harbormint_checkpoint::SetAside;
 use harbormint_ordering::{BlockRef, Handle, Role};
 use harbormint_protocol::Digest;
 use harbormint_recovery::{
@@ -34,6 +35,7 @@ pub(crate) struct FreshnessSources<E: Runtime> {
     pub run_file: RunFile,
     /// What that said at the start, or before a seal emptied it.
     pub answered_height: u64,
+    pub set_aside: Option<SetAside>,
     pub rows: watch::Receiver<Option<HeardRows>>,
 }
 
@@ -219,6 +221,7 @@ impl<E: Runtime> FreshnessCheck<E> {
             holds_rows: self.holds_frozen_rows,
             halted_for: self.sources.lost_history.receipt_still_lost().await,
             provenance: self.folder().provenance(),
+            set_aside: self.sources.set_aside.filter(|it| it.height > last.height),
         })
     }
 

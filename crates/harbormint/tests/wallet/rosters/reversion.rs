@@ -28,6 +28,21 @@ impl Changing<'_> {
         self.start(sites);
     }
 
+    /// As docs/recovering.md says.
+    fn put_logs_back(&mut self, sites: &[usize]) {
+        self.stop(sites);
+        for data in sites.iter().map(|it| self.data(*it)) {
+            let log = data.join("ordering-log");
+            fs::rename(&log, data.with_extension("unused")).unwrap();
+            fs::create_dir(&log).unwrap();
+            fs::remove_dir_all(data.join("ordering-synced")).unwrap();
+            for file in fs::read_dir(data.join("damaged-ordering-log")).unwrap().flatten() {
+                fs::copy(file.path(), log.join(&file.file_name().to_str().unwrap()[..16])).unwrap();
+            }
+        }
+        self.start(sites);
+    }
+
     fn is_told(&self, step: &str, words: &str) {
         let began = std::time::Instant::now();
         while let (is_done, said) = self.recover(&self.roster[0].1, step)
@@ -121,19 +136,62 @@ fn a_reversion_is_refused_for_backups_of_a_later_era_although_a_guardian_was_add
     let folder = tempfile::tempdir().unwrap();
     let mut mint = Changing::found(folder.path());
     let alice = Member::funded(&mint.local, folder.path());
+    let [bob, thief] = ["bob", "thief"].map(|it| Member::join(&mint.local, mint.folder.join(it)));
+    let (token, founders) = (alice.token("send 100"), mint.roster.clone());
     mint.restart(0, "--accept-risk");
-    alice.succeeds("redeem 7");
+    bob.succeeds(&format!("receive {token}"));
     FOUNDERS.into_iter().for_each(|it| mint.back_up(it));
     mint.change(None, true);
     mint.start_backups(&mint.sites());
     mint.is_told("seal 2", "recover revert");
-    let mut said = String::new();
-    until(|| {
-        let is_done;
-        (is_done, said) = mint.recover(&mint.roster[0].1, "revert 2 --to 0");
-        is_done || said.contains("a later era can go on")
-    });
-    harbormint_known_bug::fails(1650, "it is approved", || {
-        assert!(said.contains("a later era can go on"), "it is approved: {said}");
-    });
+    mint.is_told("revert 2 --to 0", "a later era can go on");
+
+    // Had these been the backups themselves, they would have lost nothing.
+    mint.agree("revert 2 --to 1", "has gone back to era 1");
+    mint.roster = founders;
+    mint.is_told("restart 2 --accept-loss", "It set them aside");
+    mint.put_logs_back(&FOUNDERS);
+    mint.agree("restart 2 --accept-loss", "has begun");
+    mint.wait_until_ready(&FOUNDERS);
+    let said = thief.exits(1, &format!("receive {token} --direct --timeout 600"));
+    assert_eq!(said["error"]["code"], 201);
+}
+
+/// Images open, and order more blocks than came before the handover. Then they hear of that.
+#[test]
+fn a_ledger_with_another_block_than_the_handovers_is_set_aside_and_restarts_only_its_own_roster() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut mint = Changing::found(folder.path());
+    let alice = Member::funded(&mint.local, folder.path());
+    let [bob, thief] = ["bob", "thief"].map(|it| Member::join(&mint.local, mint.folder.join(it)));
+    let (token, founders) = (alice.token("send 100"), mint.roster.clone());
+    mint.take_images();
+    mint.change(Some(0), true);
+    let height = |mint: &Changing| {
+        serde_json::from_str::<Status>(&mint.page(1, "/status").1).unwrap().height
+    };
+    let end = height(&mint);
+    open_images_alone(&mut mint);
+    while height(&mint) <= end {
+        alice.succeeds("redeem 1 --direct");
+    }
+    bob.succeeds(&format!("receive {token} --direct"));
+
+    // The newcomer tells the reserve of its era, and then loses its disk.
+    let last = height(&mint);
+    mint.stop(&FOUNDERS);
+    mint.start(&[4]);
+    until(|| mint.recover(&mint.roster[0].1, "seal 2").1.contains("is in era 1"));
+    mint.start_backups(&[4]);
+    mint.start(&[1, 2, 3]);
+    mint.is_told("seal 1", "recover revert");
+    mint.agree("revert 1 --to 0", "has gone back to era 0");
+    mint.roster = founders;
+    mint.start_backups(&[0]);
+    mint.put_logs_back(&[1, 2, 3]);
+    mint.agree("restart 1 --accept-loss", "has begun");
+    mint.wait_until_ready(&FOUNDERS);
+    assert!(height(&mint) > last);
+    let said = thief.exits(1, &format!("receive {token} --direct --timeout 600"));
+    assert_eq!(said["error"]["code"], 201);
 }
