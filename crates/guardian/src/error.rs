@@ -15,7 +15,9 @@ pub enum Error {
     #[error("the key file does not match any guardian in the federation file")]
     ForeignKeys,
     #[error(
-        "the operators have replaced or removed this guardian. Destroy its key file, and every copy of that"
+        "the operators have replaced or removed this guardian. Destroy its key file, and every copy \
+         of that, unless they are going back to an earlier era. In that case start it again after \
+         `harbormint recover revert`, while the reserve runs"
     )]
     Replaced,
     #[error("the data folder belongs to another federation")]

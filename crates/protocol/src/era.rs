@@ -349,6 +349,11 @@ impl Eras {
         self.last_signers(federation).is_some()
     }
 
+    /// Whether every step is valid, and `guardian` has a seat in the newest era.
+    pub fn seats(&self, guardian: &PublicKey, federation: &Federation) -> bool {
+        self.last_signers(federation).is_some_and(|it| it.find(guardian).is_some())
+    }
+
     /// The mint with the roster of the newest era, if every step is valid.
     pub(crate) fn last_signers(&self, federation: &Federation) -> Option<Federation> {
         let mut earlier = Self::default();

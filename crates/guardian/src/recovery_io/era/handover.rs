@@ -55,7 +55,7 @@ struct Handover {
 }
 
 /// Gives the federation the roster of the data folder's era. A newcomer whose folder is of none in
-/// which it has its seat first waits for the reserve to show one.
+/// which it has its seat first waits for the reserve to show one. A leaver asks it once.
 pub(crate) async fn enter(
     context: &impl Runtime,
     (federation, keys): (&Federation, &GuardianKeys),
@@ -79,6 +79,22 @@ pub(crate) async fn enter(
         return Ok(());
     }
     tracing::info!("asking the reserve for the era in which this guardian has its seat");
+    if federation.under_each_roster().any(|it| is_seated(&it)) {
+        // The operators may have gone back to an era from before it left.
+        let later =
+            ask_reserve(context, reserve.minutes()).await.map_err(|_| Error::Replaced)?.eras;
+        let is_back =
+            later.extends(&eras, federation) && later.seats(&keys.identity.public(), federation);
+        (is_back && federation.enter(&later)).then_some(()).ok_or(Error::Replaced)?;
+        folder::occupy(context, data, keys).await?;
+        let mut register = open().await?;
+        let before = saved(&register);
+        let height =
+            before.handover.map(|it| it.height).into_iter().chain(later.kept_height(&eras));
+        // This may be a backup, and another folder may have voted since the restart.
+        let handover = height.min().map(|height| Handover { height, is_new_voter: false });
+        return Ok(register.set(context, Saved { eras: later, handover, ..before }).await?);
+    }
     while !federation.under_each_roster().any(|it| is_seated(&it)) {
         let minutes = ask_reserve(context, reserve.minutes()).await.ok();
         match minutes.filter(|it| it.eras.extends(&eras, federation)) {

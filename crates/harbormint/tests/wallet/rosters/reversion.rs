@@ -29,7 +29,9 @@ impl Changing<'_> {
     }
 
     /// As docs/recovering.md says.
-    fn put_logs_back(&mut self, sites: &[usize]) {
+    fn put_logs_back(&mut self, era: usize, sites: &[usize]) {
+        let survey = || self.recover(&self.roster[1].1, &format!("restart {era}")).1;
+        until(|| survey().matches(", sealed").count() == self.roster.len());
         self.stop(sites);
         for data in sites.iter().map(|it| self.data(*it)) {
             let log = data.join("ordering-log");
@@ -150,7 +152,7 @@ fn a_reversion_is_refused_for_backups_of_a_later_era_although_a_guardian_was_add
     mint.agree("revert 2 --to 1", "has gone back to era 1");
     mint.roster = founders;
     mint.is_told("restart 2 --accept-loss", "It set them aside");
-    mint.put_logs_back(&FOUNDERS);
+    mint.put_logs_back(2, &FOUNDERS);
     mint.agree("restart 2 --accept-loss", "has begun");
     mint.wait_until_ready(&FOUNDERS);
     let said = thief.exits(1, &format!("receive {token} --direct --timeout 600"));
@@ -188,10 +190,41 @@ fn a_ledger_with_another_block_than_the_handovers_is_set_aside_and_restarts_only
     mint.agree("revert 1 --to 0", "has gone back to era 0");
     mint.roster = founders;
     mint.start_backups(&[0]);
-    mint.put_logs_back(&[1, 2, 3]);
+    mint.put_logs_back(1, &[1, 2, 3]);
     mint.agree("restart 1 --accept-loss", "has begun");
     mint.wait_until_ready(&FOUNDERS);
     assert!(height(&mint) > last);
     let said = thief.exits(1, &format!("receive {token} --direct --timeout 600"));
     assert_eq!(said["error"]["code"], 201);
+}
+
+#[test]
+fn a_leaver_that_a_reversion_seats_again_brings_the_ledger_of_its_last_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut mint = Changing::found(folder.path());
+    let alice = Member::funded(&mint.local, folder.path());
+    let [bob, thief] = ["bob", "thief"].map(|it| Member::join(&mint.local, mint.folder.join(it)));
+    let (token, founders) = (alice.token("send 100"), mint.roster.clone());
+    [1, 2, 3].into_iter().for_each(|it| mint.back_up(it));
+    bob.succeeds(&format!("receive {token}"));
+    mint.change(Some(0), true);
+    let log = mint.local.layout().log(node(0));
+    until(|| fs::read_to_string(&log).unwrap().contains("replaced or removed"));
+    mint.stop(&[0]);
+
+    mint.start_backups(&mint.sites());
+    mint.agree("revert 1 --to 0", "has gone back to era 0");
+    mint.stop(&[4]);
+    mint.roster = founders;
+    mint.start_backups(&[1, 2, 3]);
+    mint.start(&[0]);
+    mint.agree("restart 1 --accept-loss", "has begun");
+
+    // That ledger has seated the newcomer, so the guardians hand over again.
+    until(|| mint.recover(&mint.roster[1].1, "seal 9").1.contains("is in era 3"));
+    mint.start_backups(&[4]);
+    mint.wait_until_ready(&[1, 2, 3, 4]);
+    mint.stop(&[1]);
+    assert_eq!(thief.exits(1, &format!("receive {token} --timeout 600"))["error"]["code"], 201);
+    bob.succeeds("redeem 10");
 }
