@@ -1,6 +1,6 @@
 # Bug 1003: founders' images opened although an added guardian had later receipts
 
-**Mended, but while no newcomer runs and nobody shows a later receipt.** A separate test of changing a running mint found it on `8c260d9b`.
+**Mended. It stays as a limit of the design while nobody who knows of the change is heard.** A separate test of changing a running mint found it on `8c260d9b`.
 Four founders and the reserve started from disk images of before a fifth guardian was added. They opened, and a token paid twice. If the fifth was running, that was a race.
 
 ## The cause
@@ -19,6 +19,14 @@ A guardian follows those from a roster that it knows. As for any receipt, more t
 `proof show` does the same for a member's receipt, with the links in the file `amendments` beside it. A separate test of the core found that gap too, also after a removal, which leaves no guardian with a later disk.
 
 The seatings follow a flag in a byte that was 0 or 1. Every stored receipt keeps its bytes.
+
+**A gateway with only the handover.** Each time that it asks a guardian for amendments, it also reads that guardian's eras. If they lack its handover, and the guardian answers members, it posts the handover to `/handovers`.
+The guardian notes in its run file that it is outdated, and starts again. It then waits, even for a fresh block, and its inventory calls its folder a copy. So a restart takes `--accept-loss`.
+It does not enter the later era, and tells neither its peers nor the reserve, so no ledger is touched. A guardian that merely lagged hears of the era from those, and goes on as after any handover.
+
+This needs no new file or timer. A reboot clears the note, and the guardians are then as they were until the gateway reaches them again. It costs a gateway of a changed mint one more call every 2 s.
+The images of seven guardians stop serving within 6 s, when the third has been asked.
+Wallets do not post their handovers. One that calls the images only refuses them, so while every gateway that knows is off, others can still be paid twice.
 
 Until that gateway has dialled the founders, a member who has not heard of the change can be paid with a spent note, if it calls them directly or through another gateway that has not.
 
@@ -41,7 +49,6 @@ Those now keep their links and [take no answer](bug-1450-answers-of-those-who-st
 So the limit needs a payee that has not heard of the change either. Its files are the same in both histories too, and it must be paid in the first.
 
 [A second review](../review-of-the-door-and-six-limits.md) upheld it for that case. It ends once a gateway that has the seating reaches the founders, with or without a later receipt, since its handover tells the histories apart.
-That such a gateway only refuses them, while others are paid twice, is still a bug.
 
 Each of these would make the histories differ, or treat the first otherwise:
 
@@ -55,17 +62,17 @@ Each of these would make the histories differ, or treat the first otherwise:
 
 ## What lost
 
-[A patch](../patches/bug-1003-gateway-posts-its-handovers.patch) has the gateway post its handovers to such founders, which stopped them within 3 s. A separate test found that it cost more than it saved, so it was taken out.
+[A patch](../patches/bug-1003-gateway-posts-its-handovers.patch) has the gateway post its handovers to `/eras`, so that the founders entered the later era. A separate test found that it cost more than it saved, so it was taken out.
 
 - After an addition or a removal, each founder entered the later era and [discarded its log](bug-1650-entering-an-era-drops-the-log.md), which was the only ledger left. The mint could then not be restarted at all.
 - After a replacement, each cut its ledger at the handover's height, although its block there was another. A restart then opened that ledger under the wrong roster, and a spent token paid again.
 
-The handover should halt the founders instead, as a receipt does. For that, a guardian that merely lags needs the roll call that receipts get, and the saved halt, the inventory and the survey must hold a handover.
+With bug 1650 mended it would lose no block, but operators would have to revert, and put every log back by hand. A halt like a receipt's would have needed a roll call, and a handover in the saved halt and in the inventory.
 
 ## The tests
 
 - `founders_images_wait_for_a_newcomer_that_runs_and_a_restart_takes_its_ledger`
 - `founders_images_halt_for_a_gateways_receipt_of_a_roster_that_they_have_never_heard_of`
-- `founders_images_stop_for_a_gateway_that_has_the_handover_and_no_later_receipt`, which is expected to fail
+- `founders_images_stop_for_a_gateway_that_has_the_handover_and_no_later_receipt`
 - `a_members_receipt_with_its_links_halts_founders_images`
 - `founders_images_that_have_opened_stop_once_the_newcomer_starts`, for the case that cannot be told

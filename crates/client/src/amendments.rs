@@ -65,6 +65,30 @@ pub async fn follow_guardian(
     follow_and_drop(&Server(proxy.client_for(url).build()?, url), federation, reports).await
 }
 
+/// Shows the guardian at `url` our handovers, if it answers members in an era that one of them has ended.
+///
+/// It then runs from a disk image, and stops answering. A later receipt is left to halt it instead,
+/// since a halt outlasts a reboot.
+pub async fn remind_guardian(federation: &Federation, url: &str, proxy: &Proxy) -> Option<()> {
+    let handovers = federation.handovers();
+    let (ours, last) = (handovers.eras(), handovers.eras().beginning()?);
+    let server = Server(proxy.client_for(url).build().ok()?, url);
+    let theirs = get::<Eras>(&server, "eras".into()).await.ok()??;
+    ours.extends(&theirs, federation).then_some(())?;
+    get::<HeadReport>(&server, format!("head/{}", Nonce(rand::random()))).await.ok()??;
+
+    let roster = federation.under_roster(theirs.roster_number_at(u64::MAX))?;
+    let later = federation.held_receipt().filter(|it| it.position() > last.ledger.position);
+    let shown = later.and_then(|it| it.with_seatings(federation.amendments().0.iter()));
+    shown.is_none_or(|it| !it.verify(&roster)).then_some(())?;
+    tracing::warn!(url, "a guardian has lost a change of its roster: showing it the handover");
+    for part in ours.parts() {
+        let page = format!("{}/handovers", url.trim_end_matches('/'));
+        server.0.post(page).body(encode(&part)).send().await.ok()?;
+    }
+    Some(())
+}
+
 /// Tells all guardians where to ask for amendments, and waits for each for at most `patience`.
 pub async fn show_signpost(federation: &Federation, signpost: &Signpost, patience: Duration) {
     let show = |site: Guardian| async move {

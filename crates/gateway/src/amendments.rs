@@ -10,7 +10,7 @@ use std::{
 
 use harbormint_client::{
     Config, Error,
-    amendments::{follow_guardian, follow_guardians, follow_mint},
+    amendments::{follow_guardian, follow_guardians, follow_mint, remind_guardian},
 };
 use harbormint_protocol::Federation;
 use harbormint_transport::http::proxy::Proxy;
@@ -96,8 +96,10 @@ pub async fn keep_up(federation: Arc<Federation>) {
             (federation.clone(), heard.clone(), failures_in_a_row.clone());
         // A guardian that hangs must not hold up the news of a rotation from the next.
         tokio::spawn(async move {
-            let answer =
-                timeout(AMENDMENTS_INTERVAL * 5, follow_guardian(&federation, &url, &proxy)).await;
+            let (answer, _) = tokio::join!(
+                timeout(AMENDMENTS_INTERVAL * 5, follow_guardian(&federation, &url, &proxy)),
+                timeout(AMENDMENTS_INTERVAL * 5, remind_guardian(&federation, &url, &proxy))
+            );
             let has_answered = matches!(answer, Ok(Ok(())));
             failures.update(Relaxed, Relaxed, |count| if has_answered { 0 } else { count + 1 });
             // All guardians may have moved, or be in reach only at the addresses that it was given.

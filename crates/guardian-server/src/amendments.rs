@@ -28,7 +28,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 pub(super) fn pages(federation: Arc<Federation>, controls: &Controls) -> Router {
     let monitor = controls.monitor();
-    let eras = super::eras::page(federation.clone(), controls.eras.clone());
+    let eras = super::eras::pages(federation.clone(), controls);
     let (shown, known) = (monitor.clone(), federation.clone());
     let link = async move |Path(number): Path<u64>| {
         let missing = caught_up(&shown).err().unwrap_or(StatusCode::NOT_FOUND);

@@ -285,7 +285,7 @@ pub async fn run_on<E: Runtime>(
     let follow_eras = era_file.follow(
         context.child("eras"),
         seat.clone(),
-        controls.eras,
+        (controls.eras, controls.handovers),
         reserve.clone(),
         (ordering.status(), monitor.clone()),
         (shown_eras, handover),

@@ -77,6 +77,8 @@ pub struct Controls {
     pub disk: Arc<DiskHealth>,
     /// The longest list of eras that operators have handed in, verified.
     pub eras: watch::Sender<Eras>,
+    /// The same for those that gateways have shown. The guardian stops answering for them, and does not enter them.
+    pub handovers: watch::Sender<Eras>,
     /// Its connections to peers and clients.
     pub links: Links,
     /// Has it hand its duties to its peers, before the process stops.
@@ -96,6 +98,7 @@ impl Controls {
         Self {
             disk,
             eras,
+            handovers: Default::default(),
             links,
             departure,
             ballots,

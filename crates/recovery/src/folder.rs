@@ -118,6 +118,8 @@ pub enum Run {
     },
     /// Its operator has said that the data folder has not gone back.
     Confirmed,
+    /// It was open, and has then been shown a handover that its data folder lacks.
+    Outdated,
 }
 
 impl Default for Run {
@@ -149,13 +151,15 @@ impl RunNote {
         let approved_in = eras.last_approval_number().map(approvals::run_of);
         match (self.run, restart) {
             (Run::Confirmed, _) => Some(self).filter(|_| !eras.is_sealed()),
-            (Run::Sealed { .. }, _) if self.era == eras.current() => Some(self),
+            (Run::Sealed { .. } | Run::Outdated, _) if self.era == eras.current() => Some(self),
             (Run::Sealed { reserve_run }, Some(restart))
                 if !eras.is_sealed() && approved_in == Some(reserve_run) =>
             {
                 Some(Self::first_after(restart))
             }
-            (Run::Open(_), Some(restart)) if !eras.is_sealed() && eras.is_handed_over(self.era) => {
+            (Run::Open(_) | Run::Outdated, Some(restart))
+                if !eras.is_sealed() && eras.is_handed_over(self.era) =>
+            {
                 Some(Self::first_after(restart))
             }
             _ => Some(self).filter(|_| !eras.has_ended(self.era)),
@@ -174,7 +178,7 @@ impl RunNote {
 
     /// Whether the guardian has passed the freshness check in the note's era.
     pub fn has_been_open(&self) -> bool {
-        matches!(self.run, Run::Open(_))
+        matches!(self.run, Run::Open(_) | Run::Outdated)
     }
 }
 

@@ -344,19 +344,35 @@ fn founders_images_that_have_opened_stop_once_the_newcomer_starts() {
 fn founders_images_stop_for_a_gateway_that_has_the_handover_and_no_later_receipt() {
     let folder = tempfile::tempdir().unwrap();
     let mut mint = Changing::found(folder.path());
-    Member::funded(&mint.local, folder.path());
+    let alice = Member::funded(&mint.local, folder.path());
+    let bob = Member::join(&mint.local, folder.path().join("bob"));
+    let token = alice.token("send 100");
     mint.take_images();
     mint.change(None, true);
     let file = mint.receipt_file().with_added_extension("amendments");
     let saved = || decode::<Followed>(&fs::read(&file).ok()?).ok();
     until(|| saved().is_some_and(|it| it.handovers.roster_number() == 1));
     open_images_alone(&mut mint);
+    bob.succeeds(&format!("receive {token} --direct"));
     mint.local.start(GATEWAY).unwrap();
-    // The gateway asks each of them for amendments in this time.
-    thread::sleep(Duration::from_secs(12));
-    harbormint_known_bug::fails(1003, "the images serve", || {
-        assert!(FOUNDERS.iter().all(|it| mint.page(*it, "/ready").0 == 503), "the images serve");
+    let waits = |mint: &Changing, site| mint.page(site, "/ready").1.contains("is of an era that");
+    FOUNDERS.iter().for_each(|it| until(|| waits(&mint, *it)));
+
+    // They stay closed without the gateway, and a restart that accepts the loss has their whole ledger.
+    mint.local.kill(GATEWAY).unwrap();
+    mint.local.restart(node(0)).unwrap();
+    until(|| waits(&mint, 0));
+    mint.roster.pop();
+    mint.agree("seal 0", "is sealed");
+    until(|| {
+        let (is_done, said) = mint.recover(&mint.roster[0].1, "restart 0 --accept-risk");
+        assert!(!is_done, "{said}");
+        said.contains("If only backups are left")
     });
+    mint.restart(0, "--accept-loss");
+    mint.local.start(GATEWAY).unwrap();
+    until(|| mint.gateway_lacks(1));
+    assert_eq!(alice.exits(1, &format!("receive {token} --timeout 600"))["error"]["code"], 201);
 }
 
 #[test]

@@ -217,7 +217,7 @@ impl EraFile {
         mut self,
         context: E,
         seat: Arc<Seat>,
-        page: watch::Sender<Eras>,
+        (page, gateways): (watch::Sender<Eras>, watch::Sender<Eras>),
         reserve: impl Board,
         (ordering, monitor): (watch::Receiver<ordering::Status>, Monitor),
         (mut shown, handover): (mpsc::Receiver<Eras>, watch::Receiver<Option<Motion>>),
@@ -231,6 +231,7 @@ impl EraFile {
         let eras = select! {
             eras = handed_in => eras?,
             eras = from_reserve(&context, &seat, reserve, &self.run_file, handover) => eras?,
+            stopped = until_outdated(&seat, gateways, &self.run_file) => return stopped,
             eras = shown.recv() => eras.ok_or(Error::Stopped)?,
         };
         // A folder that is older than the new era is at worst a backup, which the probe notices. An
@@ -247,6 +248,31 @@ impl EraFile {
         self.register.set(&context, saved).await?;
         tracing::warn!(era, sealed, "the operators have ended or begun an era: starting again");
         Err(Error::Handover)
+    }
+}
+
+/// Ends with [`Error::Handover`] once a gateway has shown an open guardian that its era was handed over.
+///
+/// The guardian may only lag, and then soon hears of that from its peers or the reserve. Or all of those
+/// run from disk images, and have the only ledger that is left. So it stays in its era, in which
+/// operators can restart that ledger as it is, and its run file keeps it closed.
+async fn until_outdated(
+    seat: &Seat,
+    gateways: watch::Sender<Eras>,
+    run_file: &RunFile,
+) -> Result<Infallible, Error> {
+    let Seat { eras, federation, .. } = seat;
+    gateways.send_modify(|known| _ = known.gather(eras, federation));
+    let mut shown = gateways.subscribe();
+    let is_open = |it: RunNote| it.era == eras.current() && matches!(it.run, Run::Open(_));
+    loop {
+        let is_later = shown.borrow_and_update().extends(eras, federation);
+        if is_later && run_file.read()?.is_some_and(is_open) {
+            run_file.update(|note| note.run = Run::Outdated)?;
+            tracing::warn!("a gateway knows of a change of guardians that this data folder lacks");
+            return Err(Error::Handover);
+        }
+        shown.changed().await.map_err(|_| Error::Stopped)?;
     }
 }
 
@@ -285,7 +311,7 @@ async fn from_reserve<E: Runtime>(
             Ok((_, reserve_run)) if ours.is_sealed() => {
                 let (era, run) = (ours.current(), Run::Sealed { reserve_run });
                 // A note of a later era shows that this folder is a backup.
-                if run_file.read()?.is_none_or(|it| it.era == era) {
+                if run_file.read()?.is_none_or(|it| it.era == era && it.run != Run::Outdated) {
                     run_file.write(RunNote { era, block: BlockRef::default(), run })?;
                 }
             }

@@ -229,7 +229,10 @@ impl<E: Runtime> FreshnessCheck<E> {
         if self.verdict.is_ok() {
             return Folder::Original;
         }
-        let FreshnessSources { recorder, history, .. } = &self.sources;
+        let FreshnessSources { recorder, history, run_file, .. } = &self.sources;
+        if run_file.read().is_ok_and(|note| note.is_some_and(|it| it.run == Run::Outdated)) {
+            return Folder::Copy;
+        }
         Folder::of(recorder.first_note, self.seat.eras.current(), history.last().height)
     }
 }

@@ -278,9 +278,13 @@ fn a_gateway_keeps_the_links_of_a_receipt_that_halts_nobody() {
     let followed = update();
     mint.stop(&[4, 5]);
     mint.roster = roster;
+    // Its handovers would stop the images, whose restart would then have to write the receipt off.
+    let gateway = Pid::from_raw(mint.local.pid(GATEWAY).unwrap() as i32).unwrap();
+    kill_process(gateway, Signal::STOP).unwrap();
     mint.start_images(&FOUNDERS);
     mint.wait_until_ready(&FOUNDERS);
     mint.restart(1, "--accept-risk");
+    kill_process(gateway, Signal::CONT).unwrap();
 
     let url = pages(&mint.local, 0);
     until(|| mint.links_left(&other, &url) == 0);
