@@ -10,7 +10,7 @@ We had thought that such a dealing must have false shares, and that the fault wa
 **The fix.** If a seat's key in the sum is the point at infinity, the sum is *tilted*: the share of seat i gains i times a hash of all t dealings. That adds a public polynomial which is zero at 0, so the mint's keys, the threshold and what cheats know all stay. A dealer cannot aim at the result, since its own dealing goes into the hash.
 A guardian opens its shares both ways, and takes the ones that match the keyset. If the cheat aims at an honest seat, that guardian's shares are false, and its complaint bars the dealer as any other does.
 
-**The cost.** No stored format changes, and a sum that was usable is as before. Release 0.5 votes to deal again where this one tilts, so the cure takes t honest guardians of this release. One of 0.5 would then get its shares by a repair.
+**The cost.** No stored format changes, and a sum that was usable is as before. Release 0.5 votes to deal again where this one tilts, so the cure takes t honest guardians of this release. One of 0.5 cannot open its shares of a tilted sum, so operators [order no keys beside it](bug-1653-tilt-beside-0-5.md).
 
 **What was not built.** To bar the seat whose key is cancelled would leave its accomplice free to aim at it. To tilt every sum would make releases disagree in each rotation.
 

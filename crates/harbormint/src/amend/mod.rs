@@ -3,6 +3,7 @@
 mod ballots;
 pub mod fees;
 mod proposal;
+mod releases;
 mod wording;
 
 use anyhow::{Context, Result, ensure};
@@ -25,6 +26,10 @@ use proposal::Proposal;
 pub struct Command {
     #[command(subcommand)]
     step: Option<Step>,
+
+    /// Approve a change of keys or guardians although this guardian runs release 0.5. May be repeated.
+    #[arg(long, global = true, value_name = "NAME")]
+    without: Vec<String>,
 
     #[command(flatten)]
     files: Files,
@@ -87,6 +92,7 @@ impl Command {
                 }
             };
             if let Some(amendment) = &choice {
+                releases::check_approval(federation, amendment, &self.without).await?;
                 fees::check_approval(federation, amendment).await?;
                 warn_of_successor(federation, amendment).await;
             }

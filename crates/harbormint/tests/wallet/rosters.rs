@@ -15,6 +15,7 @@ use harbormint_protocol::{Change, Followed, GuardianId, MintUpdate, ShownReceipt
 use rustix::process::{Pid, Signal, kill_process};
 
 mod lost_seatings;
+mod old_releases;
 mod reversion;
 
 use super::{
