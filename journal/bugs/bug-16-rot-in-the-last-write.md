@@ -1,6 +1,6 @@
 # Bug 16: rot in the last write, or in the vote journal, passes unnoticed
 
-**Partly mended.** What is left is a disk that goes back to what a power cut could have left, which no design can notice.
+**Partly mended.** What is left is a disk that goes back to what a power cut could have left. An fsync of each note would notice that, and doubles what a vote waits for.
 
 ## How it showed
 
@@ -57,14 +57,14 @@ One small write, with no fsync, after each fsync of the journal, in a new file, 
 and the first three after a start. A view of over 2,028 bytes waits for one more with each further page: by arithmetic those of federations above about 16, and not of seven.
 More than f guardians with rot in open votes now halt the mint, where they used to vote on. A start reads the journal twice more and fsyncs the note. The journal's format has version 2.
 
-## What is left, and why no design can notice it
+## What is left
 
 A vote is lost unnoticed only if a power cut takes its note, and then both copies of its page go back towards an earlier state with the stamp intact: the last write is spoilt in both,
 or their checksums read as never written, or the file is shorter. A power cut during that write, or before it, leaves such bytes too. The vote has then never left, and the guardian
 must vote, or a joint power cut would halt the mint. More copies would make this rarer, and never impossible. It is the [rollback that no peer heard](bug-04-missed-rollback.md), and such a guardian counts among the f.
 
 Each view has a file of its own, so each open view has a last write, and the vote need not be that of the highest view. In one run, view 77 ended with a certification and a vote to finalize, while views 78 and 79 were not yet certified and
-held only what does not wait for that write. `with_no_watermark_rot_in_both_copies_passes_for_a_tear_only_in_the_last_write_of_a_page` asserts the default. If a later view is certified too, that would show the earlier write to have been finished. A start does not use this, and no test has tried it.
+held only what does not wait for that write. `with_no_watermark_rot_in_both_copies_passes_for_a_tear_only_in_the_last_write_of_a_page` asserts the default, and `no_open_vote_is_lost_to_rot_in_both_copies_after_a_power_cut` is expected to fail. If a later view is certified too, that would show the earlier write to have been finished. A start does not use this, and no test has tried it.
 
 After a power cut, rot in the log's last writes may still pass for a tear. They are then cut off and fetched again, as they would be if it were noticed, but no copy is kept.
 No vote is in the log, and [no answer rests on it](../rollbacks.md).

@@ -169,6 +169,16 @@ fn with_no_watermark_rot_in_both_copies_passes_for_a_tear_only_in_the_last_write
     }
 }
 
+/// An fsynced watermark would tell such rot from a tear.
+#[test]
+fn no_open_vote_is_lost_to_rot_in_both_copies_after_a_power_cut() {
+    let is_lost = |nth| rot_in_an_open_vote(nth, 2, lose_all) == (Role::Voting, false);
+    let lost = (0..4).filter(|nth| is_lost(*nth)).count();
+    harbormint_known_bug::fails(16, "votes on", || {
+        assert!(lost == 0, "it votes on without a vote of its own, in {lost} cases of 4");
+    });
+}
+
 #[test]
 fn rot_in_a_long_view_is_mended_or_noticed_after_a_power_cut() {
     simulate(0, 31, async |world| {

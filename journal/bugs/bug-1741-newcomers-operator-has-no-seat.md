@@ -1,0 +1,11 @@
+# Bug 1741: a later guardian's operator can be told that it has no seat
+
+**Open.** A separate test of changing a running mint found it. No money is at risk.
+
+**How it shows.** A guardian joins. Later the reserve and all guardians of that day move or leave, and their addresses are closed. Its operator's `amend` then says that the key has no seat, although its guardian serves at its old address.
+
+**The cause.** A newcomer's key file has the amendments from before its own seating. So the command knows neither its own guardian's address, nor any other that still answers.
+
+**What could mend it.** `amend` could take `--reserve-url`, as `recover` does, and try the reserve's earlier URLs too. It should say that it could not reach the mint. That has not been tried.
+
+**No test** shows it.
