@@ -119,14 +119,18 @@ pub(super) fn keep_up<R>(
             {
                 show_signpost(&federation, &signpost, ASKING_GAP).await;
             }
-            if caught_up(monitor).is_err() {
+            let has_news = if caught_up(monitor).is_err() {
                 follow_mint(&federation, reserve_url.as_deref(), PATIENCE).await;
-                find_era(&federation, &controls).await;
-            } else if !federation.rely_on(&monitor.amendments().chain) {
-                continue;
+                true
+            } else {
+                federation.rely_on(&monitor.amendments().chain)
+            };
+            // A ledger that has caught up may have ended its era, and the reserve may be gone since.
+            find_era(&federation, &controls).await;
+            if has_news {
+                // Whoever dials waits for the ledger's amendments.
+                controls.redial();
             }
-            // Whoever dials waits for the ledger's amendments.
-            controls.redial();
         }
     });
 }

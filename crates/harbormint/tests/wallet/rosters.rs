@@ -17,6 +17,7 @@ use rustix::process::{Pid, Signal, kill_process};
 mod lost_seatings;
 mod old_releases;
 mod reversion;
+mod unheard_handovers;
 
 use super::{
     replacements::{Changing, Newcomer, guardian_in, pages},
