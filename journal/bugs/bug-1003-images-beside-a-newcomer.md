@@ -1,6 +1,6 @@
 # Bug 1003: founders' images opened although an added guardian had later receipts
 
-**Mended. It stays as a limit of the design while nobody who knows of the change is heard.** A separate test of changing a running mint found it on `8c260d9b`.
+**Mended while the newcomer or a gateway that knows of it runs. Open for a wallet that knows, and after a further reboot.** It is a limit of the design only while nobody who knows of the change is heard. A separate test of changing a running mint found it on `8c260d9b`.
 Four founders and the reserve started from disk images of before a fifth guardian was added. They opened, and a token paid twice. If the fifth was running, that was a race.
 
 ## The cause
@@ -26,7 +26,8 @@ It does not enter the later era, and tells neither its peers nor the reserve, so
 
 This needs no new file or timer. A reboot clears the note, and the guardians are then as they were until the gateway reaches them again. It costs a gateway of a changed mint one more call every 2 s.
 The images of seven guardians stop serving within 6 s, when the third has been asked.
-Wallets do not post their handovers. One that calls the images only refuses them, so while every gateway that knows is off, others can still be paid twice.
+Wallets do not post their handovers. One that calls the images only refuses them, so while every gateway that knows is off, others can still be paid twice. That and the reboot are bugs, which no test shows.
+A separate review found that our first version took any later step at that page. A stranger could have posted a fresh seal there, and so have forced `--accept-loss` on a restart. Only a later roster counts now.
 
 Until that gateway has dialled the founders, a member who has not heard of the change can be paid with a spent note, if it calls them directly or through another gateway that has not.
 
@@ -74,5 +75,6 @@ With bug 1650 mended it would lose no block, but operators would have to revert,
 - `founders_images_wait_for_a_newcomer_that_runs_and_a_restart_takes_its_ledger`
 - `founders_images_halt_for_a_gateways_receipt_of_a_roster_that_they_have_never_heard_of`
 - `founders_images_stop_for_a_gateway_that_has_the_handover_and_no_later_receipt`
+- `a_step_that_seats_nobody_outdates_no_folder_when_it_is_posted_as_a_handover`
 - `a_members_receipt_with_its_links_halts_founders_images`
 - `founders_images_that_have_opened_stop_once_the_newcomer_starts`, for the case that cannot be told

@@ -377,6 +377,29 @@ fn founders_images_stop_for_a_gateway_that_has_the_handover_and_no_later_receipt
     assert_eq!(alice.exits(1, &format!("receive {token} --timeout 600"))["error"]["code"], 201);
 }
 
+/// The images stand for guardians that have not read the seal yet.
+#[test]
+fn a_step_that_seats_nobody_outdates_no_folder_when_it_is_posted_as_a_handover() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut mint = Changing::found(folder.path());
+    let alice = Member::funded(&mint.local, folder.path());
+    mint.take_images();
+    mint.agree("seal 0", "is sealed");
+    let shown = || http::get(&format!("{}/eras", pages(&mint.local, 0))).unwrap_or_default();
+    let mut seal = Vec::new();
+    until(|| {
+        seal = shown();
+        decode::<harbormint_protocol::Eras>(&seal).is_ok_and(|it| it.is_sealed())
+    });
+    mint.start_images(&FOUNDERS);
+    mint.wait_until_ready(&FOUNDERS);
+    for site in FOUNDERS {
+        let post = http::CLIENT.post(format!("{}/handovers", pages(&mint.local, site)));
+        assert_eq!(http::send(post.body(seal.clone())).unwrap().0, 200);
+    }
+    alice.succeeds("redeem 1 --direct");
+}
+
 #[test]
 fn founders_images_halt_for_a_gateways_receipt_of_a_roster_that_they_have_never_heard_of() {
     let folder = tempfile::tempdir().unwrap();

@@ -264,9 +264,14 @@ async fn until_outdated(
     let Seat { eras, federation, .. } = seat;
     gateways.send_modify(|known| _ = known.gather(eras, federation));
     let mut shown = gateways.subscribe();
+    let has_later_roster = |it: &Eras| {
+        it.roster_number_at(u64::MAX) > eras.roster_number_at(u64::MAX)
+            && it.extends(eras, federation)
+    };
     let is_open = |it: RunNote| it.era == eras.current() && matches!(it.run, Run::Open(_));
     loop {
-        let is_later = shown.borrow_and_update().extends(eras, federation);
+        // Anyone can post here. A mere seal must not have every original folder pass for a copy.
+        let is_later = has_later_roster(&shown.borrow_and_update());
         if is_later && run_file.read()?.is_some_and(is_open) {
             run_file.update(|note| note.run = Run::Outdated)?;
             tracing::warn!("a gateway knows of a change of guardians that this data folder lacks");
