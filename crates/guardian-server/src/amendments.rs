@@ -30,7 +30,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 pub(super) fn pages(federation: Arc<Federation>, controls: &Controls) -> Router {
     let monitor = controls.monitor();
-    let eras = super::eras::page(federation.clone(), controls.eras.clone());
+    let eras = super::eras::pages(federation.clone(), controls);
     let (shown, known) = (monitor.clone(), federation.clone());
     let link = async move |Path(number): Path<u64>| {
         let missing = caught_up(&shown).err().unwrap_or(StatusCode::NOT_FOUND);
@@ -123,14 +123,18 @@ pub(super) fn keep_up<R>(
             {
                 show_signpost(&federation, &signpost, ASKING_GAP).await;
             }
-            if caught_up(monitor).is_err() {
+            let has_news = if caught_up(monitor).is_err() {
                 follow_mint(&federation, reserve_url.as_deref(), PATIENCE).await;
-                find_era(&federation, &controls).await;
-            } else if !federation.rely_on(&monitor.amendments().chain) {
-                continue;
+                true
+            } else {
+                federation.rely_on(&monitor.amendments().chain)
+            };
+            // A ledger that has caught up may have ended its era, and the reserve may be gone since.
+            find_era(&federation, &controls).await;
+            if has_news {
+                // Whoever dials waits for the ledger's amendments.
+                controls.redial();
             }
-            // Whoever dials waits for the ledger's amendments.
-            controls.redial();
         }
     });
 }
