@@ -43,18 +43,25 @@ export class Pages {
     return this.#meta.commit;
   }
 
-  /** The record with this key, or else its neighbours, one of which it would be if its key were damaged. */
-  around(text: string): Entry[] {
+  /**
+   * For each key its record, or else its neighbours, one of which it would be if its key were damaged.
+   * Each is read once, since thousands of new keys can have one large neighbour.
+   */
+  around(keys: string[]): Entry[] {
+    return [...new Set(keys.flatMap((key) => this.#around(key)))].map(entryOf);
+  }
+
+  #around(text: string): Node[] {
     const key = Buffer.from(text);
     const [leaf = []] = this.#leaves(this.#root, (it) => !it.high || it.high.compare(key) > 0);
     const found = leaf.find((it) => it.key.equals(key));
-    if (found) return [entryOf(found)];
+    if (found) return [found];
     // A damaged key in a branch leads the search into the leaf beside the right one.
     const { low, high } = leaf[0]?.branch ?? {};
     const touches = (it: Branch) => !isAfter(it.low, high) && !isAfter(low, it.high);
     const near = [...this.#leaves(this.#root, touches)].flat();
     const next = near.filter((it) => isAfter(key, it.key)).length;
-    return near.slice(Math.max(next - 1, 0), next + 1).map(entryOf);
+    return near.slice(Math.max(next - 1, 0), next + 1);
   }
 
   *all(): Generator<Entry> {

@@ -128,8 +128,8 @@ function plan(pages: Pages, work: Work): { removed: Entry[]; put: Entry[] } {
   const { replacesAll, records } = work(getIn(pages));
   const values = [...records].map(([key, value]): Entry => [key, serialize(value)]);
   const earlier = orStorageError("read", () => {
-    for (const key of records.keys()) read(pages, key);
-    const isUnsealed = pages.around(HEAD).some(([key, it]) => key === HEAD && it[0] === UNSEALED);
+    for (const [key, bytes] of pages.around([...records.keys()])) unsealed(key, bytes);
+    const isUnsealed = pages.around([HEAD]).some(([key, it]) => key === HEAD && it[0] === UNSEALED);
     const all = replacesAll || isUnsealed ? [...pages.all()] : [];
     return all.map(([key, bytes]): Entry => [key, unsealed(key, bytes)]);
   });
@@ -146,7 +146,7 @@ function getIn(pages: Pages): Get {
 }
 
 function read(pages: Pages, key: string): Buffer | undefined {
-  return new Map(pages.around(key).map(([it, bytes]) => [it, unsealed(it, bytes)])).get(key);
+  return new Map(pages.around([key]).map(([it, bytes]) => [it, unsealed(it, bytes)])).get(key);
 }
 
 const [SEALED, UNSEALED] = [0x01, 0xff];

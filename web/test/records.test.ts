@@ -1,7 +1,7 @@
 // What a call reads and writes does not grow with the history, and every kind of store keeps all of it.
 
 import assert from "node:assert/strict";
-import { mkdtempSync, rmSync, statSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, statSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
@@ -82,6 +82,18 @@ test("a whole purse of an earlier release becomes records, and forgets nothing",
   const wallet = await opened(store, phone);
   assert.equal((await world.run(wallet.takeBack(payment))).status, "takenBack");
   assert.equal((await wallet.overview()).balance.spendable, 1100n);
+});
+
+test("a whole purse is not read again for each record that it becomes", async (t) => {
+  const phone = await new Simulation(t).member(1000n);
+  const [store, whole] = [storeIn(t), lengthened(await phone.purse(), 1000)];
+  await storeWhole(store, whole);
+  const bytesRead = () => Number(/rchar: (\d+)/.exec(readFileSync("/proc/self/io", "utf8"))![1]);
+  const before = bytesRead();
+  await (await opened(store, phone)).confirmBackup();
+  const times = (bytesRead() - before) / serialize(whole).length;
+  assert.notEqual((await store.look((get) => get(["operation/500"])))[0], undefined);
+  assert(times < 20, `it was read ${times} times`);
 });
 
 test("other words leave no record of the empty wallet that they replace", async (t) => {

@@ -46,7 +46,8 @@ test("a payment waits for a silent mint each time, and not for gateways that can
   ada.network = () => Promise.reject(new TypeError("no route"));
   assert((await waitOf(await ada.start())) < NOTICES_WAIT_MS + 1000);
   ada.network = without(/./);
-  assert((await waitOf(await ada.start())) >= TIMEOUT_MS);
+  const isOneTimeout = (ms: number) => assert(ms >= TIMEOUT_MS && ms < TIMEOUT_MS + 1000, `${ms}`);
+  isOneTimeout(await waitOf(await ada.start()));
   await world.run(ada.wallet.resume());
-  assert((await waitOf(ada)) >= TIMEOUT_MS);
+  isOneTimeout(await waitOf(ada));
 });
