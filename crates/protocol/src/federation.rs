@@ -376,7 +376,8 @@ impl Federation {
 
     /// Whether an amendment could announce these keys: they are valid points, and all new.
     pub fn could_add(&self, spec: &KeysetSpec) -> bool {
-        self.learnt.keysets.check(spec, NoteFee::default(), self.n()).is_ok()
+        let keyset = self.learnt.keysets.check(spec, NoteFee::default(), self.n());
+        keyset.is_ok_and(|it| it.has_only_keys())
     }
 
     /// The guardians, each at the first of its [`sites`](Self::sites).
@@ -853,6 +854,7 @@ impl TryFrom<File> for Federation {
         let keysets = Keysets::default();
         let size = (FOUNDERS, guardians.len());
         file.keysets.iter().try_for_each(|spec| keysets.add(spec, *note_fee, size))?;
+        keysets.iter().all(Keyset::has_only_keys).then_some(()).ok_or(FederationError::Keyset)?;
 
         let roster: Vec<_> = guardians.iter().map(|g| (&g.name, g.identity)).collect();
         let constitution = (name, roster, reserve.identity, epochs, note_fee, &file.keysets[..1]);

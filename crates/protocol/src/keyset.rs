@@ -1,5 +1,7 @@
 //! The public keys that notes are checked against.
 
+use std::sync::OnceLock;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::{
     bls::{EncodedKey, PublicKey},
@@ -14,14 +16,25 @@ byte_array! {
     pub struct KeysetId([u8; 8]);
 }
 
-/// One independent key for each denomination, all of them valid points.
+/// One independent key for each denomination, all of them valid points, and the keys of its shares.
 #[derive(Clone)]
 pub struct Keyset {
     id: KeysetId,
     note_fee: NoteFee,
     mint_keys: Vec<PublicKey>,
     /// By denomination, then by guardian.
-    share_keys: Vec<Vec<PublicKey>>,
+    share_keys: Vec<Vec<ShareKey>>,
+}
+
+/// It is decoded at its first use. Nearly all of a keyset's points are such keys, a wallet seldom
+/// needs one, and each start of a program loads every keyset that the mint has ever had.
+#[derive(Clone)]
+struct ShareKey(EncodedKey, OnceLock<Option<PublicKey>>);
+
+impl ShareKey {
+    fn get(&self) -> Option<&PublicKey> {
+        self.1.get_or_init(|| PublicKey::decode(&self.0)).as_ref()
+    }
 }
 
 /// A keyset as the federation file has it.
@@ -76,18 +89,25 @@ impl Keyset {
         denomination: Denomination,
         guardian: GuardianId,
     ) -> Option<&PublicKey> {
-        self.share_keys[usize::from(denomination.exponent())].get(guardian.index())
+        self.share_keys[usize::from(denomination.exponent())].get(guardian.index())?.get()
+    }
+
+    /// Whether its share keys are valid points too. No guardian signs for a keyset without that.
+    pub(crate) fn has_only_keys(&self) -> bool {
+        self.share_keys.iter().flatten().all(|it| it.get().is_some())
     }
 
     pub(crate) fn decode(spec: &KeysetSpec, note_fee: NoteFee, guardians: usize) -> Option<Self> {
         let keys = &spec.denominations;
         spec.is_well_formed(guardians).then_some(())?;
-        let shares = |keys: &DenominationKeys| keys.shares.iter().map(PublicKey::decode).collect();
+        let shares = |keys: &DenominationKeys| {
+            keys.shares.iter().map(|it| ShareKey(*it, OnceLock::new())).collect()
+        };
         Some(Self {
             id: spec.id(),
             note_fee,
             mint_keys: keys.iter().map(|k| PublicKey::decode(&k.mint)).collect::<Option<_>>()?,
-            share_keys: keys.iter().map(shares).collect::<Option<_>>()?,
+            share_keys: keys.iter().map(shares).collect(),
         })
     }
 }
@@ -102,7 +122,7 @@ impl KeysetSpec {
     /// Whether each of its keys is a valid point.
     pub fn has_only_keys(&self) -> bool {
         let n = self.denominations.first().map_or(0, |it| it.shares.len());
-        Keyset::decode(self, NoteFee::default(), n).is_some()
+        Keyset::decode(self, NoteFee::default(), n).is_some_and(|it| it.has_only_keys())
     }
 
     /// The keyset's name.

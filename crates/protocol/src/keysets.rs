@@ -72,7 +72,7 @@ impl Keysets {
         Ok(())
     }
 
-    /// Takes the share keys of `spec` for the keyset `id`, if they are points.
+    /// Takes the share keys of `spec` for the keyset `id`, if it is well formed.
     pub fn reshare(&self, id: KeysetId, spec: &KeysetSpec, (sized_by, n): (RosterIndex, usize)) {
         if self.shared(id, sized_by).is_none_or(|it| it.id() != spec.id())
             && let Some(keyset) = Keyset::decode(spec, NoteFee::default(), n)

@@ -74,6 +74,24 @@ fn a_keyset_is_new_when_it_is_announced_and_known_when_it_is_activated() {
     assert_eq!((active.id(), active.note_fee()), (new.id(), fee));
 }
 
+/// Guardians check them all before they sign, so a wallet need not at each of its starts.
+#[test]
+fn share_keys_are_checked_before_they_are_announced_and_then_only_when_they_are_used() {
+    let (federation, first) = (SMALL.federation().clone(), Denomination::all().next().unwrap());
+    let mut keys = KeysetSpec::clone(&founding_keys(&Mint::new(4, 5)));
+    keys.denominations[0].shares[1].0[95] ^= 1;
+    assert!(!federation.could_add(&keys) && !keys.has_only_keys());
+    let mut file = serde_json::to_value(&federation).unwrap();
+    file["keysets"][0] = serde_json::to_value(&keys).unwrap();
+    let refusal = serde_json::from_value::<Federation>(file).err().unwrap();
+    assert_eq!(refusal.to_string(), FederationError::Keyset.to_string());
+
+    assert!(amend(&federation, Change::AnnounceKeyset(keys.clone().into(), NoteFee::default())));
+    let is_usable =
+        |guardian| federation.share_key(keys.id(), first, GuardianId(guardian)).is_some();
+    assert_eq!([0, 1].map(is_usable), [true, false]);
+}
+
 #[test]
 fn a_ledgers_amendments_bring_their_keysets_and_drop_the_others() {
     let [(ours, lost), (ledger, kept)] = [5, 6].map(|seed| {
