@@ -193,8 +193,33 @@ fn a_client_pays_for_the_calls_that_are_turned_away() {
         String::from_utf8(connections.into_iter().flat_map(|it| it.1).collect()).unwrap()
     });
     let [served, told] = [" 200 ", " 503 "].map(|it| heard.matches(it).count());
-    // The budget pays for 80,000, and each connection's last read may bring 400 more.
-    assert!(told > served && served + told < 240_000, "{served} were served, and {told} told");
+    // The budget pays for 100,000.
+    assert!(told > served && served + told <= 100_000, "{served} were served, and {told} told");
+}
+
+/// One read brings 400 calls. If they were all refused on credit, everybody would wait out the debt.
+#[test]
+fn refusals_of_pipelined_calls_do_not_keep_a_member_waiting() {
+    let site = Site::from(router()).with_patience(Duration::from_millis(1));
+    with_site(site, 1_000, 5_000 * price::MESSAGE, async |address| {
+        let mut flood = Vec::new();
+        for number in 0..400 {
+            flood.push(from([127, 2, 0, (1 + number % 100) as u8], address).await);
+            pass(Duration::from_millis(2)).await;
+        }
+        for stream in &mut flood {
+            stream.write_all(&b"POST / HTTP/1.1\r\n\r\n".repeat(1_000)).await.unwrap();
+        }
+        for number in 1..=10 {
+            let (mut stream, mut heard) = (from([127, 1, 0, number], address).await, Vec::new());
+            stream.write_all(b"POST / HTTP/1.0\r\n\r\n").await.unwrap();
+            for _ in 0..100 {
+                pass(Duration::from_millis(5)).await;
+            }
+            _ = stream.try_read_buf(&mut heard);
+            assert!(heard.starts_with(b"HTTP/1.0 200"), "member {number} waits");
+        }
+    });
 }
 
 /// Its newcomers wait for the budget behind its other connections, and those behind all other sources.

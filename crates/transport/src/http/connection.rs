@@ -36,6 +36,7 @@ use tokio::{
     io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader},
     net::TcpStream,
     sync::Notify,
+    task::yield_now,
     time::timeout,
 };
 use tokio_util::either::Either;
@@ -204,8 +205,10 @@ impl Connection {
             let (allowance, mut is_let_in) = (&visit.allowance, false);
             let answer = async {
                 if turn.await.is_none() {
+                    // One read can bring hundreds of calls, so each refusal waits for its price.
                     if !is_multiplexed && !visit.is_proxy {
-                        allowance.charge(price::MESSAGE);
+                        let _payment = allowance.pay(price::MESSAGE).await;
+                        yield_now().await;
                     }
                     // Its connection can carry the next call only once this one's body has come.
                     let body = request.into_body().into_data_stream().count();
