@@ -34,9 +34,19 @@ fn others_stand_in_for_slow_verifiers() {
         for slow in [3, 4] {
             world.delay(slow, Duration::from_secs(3));
         }
+        let counts =
+            |world: &World| ["stood_in", "verified", "admitted"].map(|it| world.requests(it));
+        world.sleep(Duration::from_secs(2)).await;
+        let before = counts(world);
         // Only the first payments need a stand-in: their authors then name other verifiers.
-        assert!(verifiers_per_request(world).await > 4.0);
+        world.pay_promptly(4).await;
+        assert!(counts(world)[0] > before[0]);
+        world.sleep(Duration::from_secs(1)).await;
         world.pay_promptly(1).await;
+        // What the slow ones have admitted themselves is verified only once it has arrived.
+        world.sleep(Duration::from_secs(10)).await;
+        let [verified, admitted] = [1, 2].map(|fate| counts(world)[fate] - before[fate]);
+        assert!(verified > 4 * admitted, "{verified} for {admitted}");
     });
 }
 
