@@ -33,7 +33,7 @@ pub enum Command {
         #[arg(long, env = "HARBORMINT_FEDERATION", value_name = "FILE")]
         federation: PathBuf,
 
-        /// The mint's amendments, for a proof about rotated keys [default: the file `amendments` beside the proof]
+        /// The mint's amendments, for a proof about later guardians or keys [default: the file `amendments` beside the proof]
         #[arg(long, value_name = "FILE")]
         amendments: Option<PathBuf>,
     },
@@ -90,7 +90,18 @@ fn verify(file: &Path, federation: &Federation) -> Result<()> {
     let misconduct: Misconduct = decode(&files::read(file)?)
         .with_context(|| format!("{} is no proof file", file.display()))?;
     let culprit = misconduct.convicted_key(federation, &mut rand::rng());
-    let culprit = culprit.context("this proves nothing against any guardian of this federation")?;
+    let culprit = culprit.with_context(|| {
+        let known = match federation.amendments().0.len() {
+            0 => "as it was founded".into(),
+            count => format!("up to its amendment {count}"),
+        };
+        format!(
+            "this proves nothing against any guardian of this federation {known}. A proof about \
+             later guardians or keys cannot be judged without the later amendments. `harbormint \
+             proof fetch` saves them as the file `{AMENDMENTS_FILE}`: put that beside the proof, \
+             or name it with --amendments"
+        )
+    })?;
     println!("{}", verdict(federation, &culprit, &misconduct));
     Ok(())
 }

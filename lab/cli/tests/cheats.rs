@@ -126,6 +126,13 @@ fn proofs_outlast_a_restart_a_renumbering_and_a_second_cheat_with_the_same_numbe
     until(|| has_convicted(&local, &[1]));
     cheat(&local, second, &[1, 2]);
     restart(&mut local, 2, &[1, 2]);
+
+    run(&format!("proof fetch {}", local.url(judge)));
+    let verify = "proof verify guardian-2-bad_share.proof";
+    assert!(run(verify).contains("bad_share"));
+    fs::remove_file(folder.path().join("amendments")).unwrap();
+    let said = harbormint(folder.path(), verify).unwrap_err();
+    assert!(said.contains("cannot be judged without the later amendments"), "{said}");
 }
 
 #[test]
