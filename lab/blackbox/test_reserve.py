@@ -83,6 +83,16 @@ class Reserve(AtTheReserve):
         self.assertLessEqual(count_rows(database, "journal") - before, MIRRORED_ENROLMENTS / 64)
         self.assertIn("Cy Example", self.export_a_cash_out_across_a_restore(self.newcomer()))
 
+    def test_calls_that_come_at_once_take_no_more_than_the_share_of_their_address(self) -> None:
+        payees = partial(count_rows, self.folder / "data/reserve/reserve.sqlite", "bank_payees")
+        before = payees()
+        self.let_strangers_enrol(1_000, 1, has_payee=True)
+        self.until_mirrored(*GUARDIANS)
+        self.lose_the_disk()
+        self.restore()
+        mirrored = payees() - before
+        self.assertIn(mirrored, range(300, MIRRORED_ENROLMENTS // 64 + 1))
+
     def test_a_statement_has_true_dates_once_the_clock_is_right_again(self) -> None:
         address = self.town.ada("account")["address"]
         library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))

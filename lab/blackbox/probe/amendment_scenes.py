@@ -184,6 +184,9 @@ async def reserve_moves_and_mint_ends(s: Stage) -> None:
         s.rig.reboot(*EVERYONE)
     s.rig.start(*EVERYONE)
     await all_go_live(s, 32, "an amended mint opens unaided", "the reserve has moved")
+    # The guide asks for this after a lost disk, once every guardian has moved as well.
+    for g in EVERYONE if s.rig.is_old else ():
+        s.rig.flags[g]["--reserve-url"] = f"http://{local(SPARE)}"
     lose_disks(s, s.some(2))
     await all_go_live(s, 35, "after moves, a key file is still enough", "the reserve has moved")
     lose_disks(s, s.some(4))

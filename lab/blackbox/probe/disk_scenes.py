@@ -8,7 +8,7 @@ import re
 import shutil
 import subprocess
 from asyncio import sleep
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from recovery_scenes import approve, load
 from stage import EVERYONE, NEVER, TINY, Stage, scene
@@ -57,8 +57,11 @@ async def waiting_for_room(s: Stage, guardians: Sequence[int]) -> set[int]:
     return {g for g, status in statuses.items() if "disk_full" in str(status.get("phase"))}
 
 
-async def all_wait_for_room(s: Stage, victims: Sequence[int], what: str) -> None:
+async def all_wait_for_room(
+    s: Stage, victims: Sequence[int], what: str, fill: Callable[[], None] = lambda: None
+) -> None:
     async def all_wait() -> bool:
+        fill()
         return await waiting_for_room(s, victims) == set(victims)
 
     rule = "under a quarter of the margin, each guardian waits in the phase `disk_full`"
@@ -80,8 +83,8 @@ async def fill_slowly(s: Stage, disks: str, victims: Sequence[int], what: str) -
     for g in victims:
         reading = await s.ask(g, s.spent[:10])
         s.ok(34, "under the margin, reads are answered", reading and not reading[1], what, g)
-    leave_free(s, disks, margin * 3 // 16)
-    await all_wait_for_room(s, victims, what)
+    # Each guardian that stops frees a megabyte or two, so the filling must go on.
+    await all_wait_for_room(s, victims, what, lambda: leave_free(s, disks, margin * 3 // 16))
     leave_free(s, disks, margin * 7 // 16)
     await sleep(4)
     waiting = await waiting_for_room(s, victims)

@@ -12,9 +12,9 @@ from halt_scenes import back_up, gateways_forget, restore, witnesses_forget
 from market import Chain, Market, status
 from power_scenes import cut_power, power_scene, steer
 from recovery_scenes import approve
-from rig import GATEWAYS
+from rig import GATEWAYS, SPARE, local
 from scenes import two_cheat
-from stage import EVERYONE, SCENES, TINY, Stage, scene
+from stage import EVERYONE, SCENES, TINY, Stage, all_but_deliveries, scene
 from wallet_scenes import GATEWAY_NAMES, bech32m
 from wire import REFUSED, Key, N, Reader, T, get_json, http
 from worker_scenes import list_workers, worker_key
@@ -70,10 +70,17 @@ async def pay_fees(s: Stage, fees: int) -> None:
     s.rig.kill("reserve")
     shutil.copytree(folder, f"{folder}-old")
     s.rig.start("reserve")
-    for amount, total in ((100, 100), (fees, fees), (fees + 1, fees)):
-        # Each approval audits the mint, so the reserve can go down only after the last.
+    await s.serve(SPARE, all_but_deliveries)
+    for amount, before, total in ((100, 0, 100), (fees, 100, fees), (fees + 1, fees, fees)):
+        # Each approval audits the mint, so the reserve stays up, and only payouts are held back.
+        s.rig.flags = {g: {"--reserve-url": f"http://{local(SPARE)}"} for g in EVERYONE}
+        s.rig.kill(*EVERYONE)
+        s.rig.start(*EVERYONE)
+        s.rig.flags = {}
+        assert not await s.rig.unready(), "the mint did not start again"
         assert await s.until(lambda: s.balance(s.mint.id), 60), "the reserve did not start"
         await enact(s, "--pay-fees", amount, "--to", address)
+        assert await s.balance(account) == before, "the fees are not owed any more"
         s.rig.kill("reserve", *EVERYONE)
         s.rig.start(*EVERYONE)
         assert not await s.rig.unready(), "the mint did not start again"

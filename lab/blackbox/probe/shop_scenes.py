@@ -318,13 +318,16 @@ async def shop_doors(s: Stage) -> None:
     for body in [*bodies, {}, {"amount": 1, "price": "2"}, {"price": "1.5"}]:
         code, answer = await shop.api("/v1/orders", body)
         s.ok(26, "a bad order gets an error", code == 400, body, code, answer)
+    _, held = await shop.api("/v1/balance")
+    is_unmoved = held["spendable"] + held["pending"] == sum(held.values()) == PRICE
+    s.ok(84, "refused calls move nothing", is_unmoved, held)
 
     async def is_whole() -> bool:
         """A part is pending while the shop makes change."""
         return bool((await shop.api("/v1/balance"))[1]["spendable"] == PRICE)
 
-    is_unmoved = await s.until(is_whole, 60)
-    s.ok(84, "refused calls move nothing", is_unmoved, await shop.api("/v1/balance"))
+    is_free = await s.until(is_whole, 60)
+    s.ok(84, "refused calls tie nothing up", is_free, await shop.api("/v1/balance"))
 
 
 @scene(notes=256, limit=600)

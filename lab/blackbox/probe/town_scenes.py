@@ -18,7 +18,7 @@ from rig import PROXY, SPARE, local
 from stage import EVERYONE, Stage, scene
 from wallet_scenes import Wallet, bech32m
 from wallets import FUNDS, WALLETS, Town
-from wire import H, http, now, opt, text, u64
+from wire import ACCEPTED, H, Reader, T, http, now, opt, text, u64
 
 MEMBERS, SECONDS = range(WALLETS), 200
 SHOP = f"http://{local(SPARE)}/pay"
@@ -201,12 +201,22 @@ async def market_day(s: Stage) -> None:
     await judge_money(s, market)
 
 
+def is_receipt(s: Stage, receipt: Json) -> bool:
+    said, attestations = Reader(bytes.fromhex(receipt["bytes"])).certificate(ACCEPTED)
+    signers = {it.guardian for it in attestations if s.mint.attests(H("leaf", said.raw), it)}
+    return bool(len(signers) >= T and said.about.hex() == receipt["request"])
+
+
 async def judge_words(s: Stage, market: Market) -> None:
     locks = [await market.judge("check", token) for token in market.locked]
     sends = [await market.judge("check", token) for token in market.tokens.values()]
     unspent = {it["amount"] for it in locks + sends if it["spent"] < it["amount"]}
     made = Counter(it["amount"] for it in locks)
-    made |= market.found
+    # A cheque whose token we never saw counts only by a receipt for its making or its cashing.
+    lines = [it for it in market.lines if it["kind"] in ("lock", "receive")]
+    proven = {it["amount"] for it in lines if any(is_receipt(s, each) for each in it["receipts"])}
+    s.note(f"{len(proven & market.found.keys())} of {len(market.found)} cheques have a receipt")
+    made |= Counter({amount: market.found[amount] for amount in proven})
     made.update(amount for taken in market.shop.taken.values() for amount in taken.values())
     for amount, account in market.accounts.items():
         made[amount] = await s.balance(account) // amount

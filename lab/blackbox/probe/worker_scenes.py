@@ -58,6 +58,11 @@ async def workers_fail(s: Stage) -> None:
     and others talk nonsense."""
     names = [f"worker{g}-{i}" for g in EVERYONE for i in "ab"]
     s.rig.start(*names)
+
+    async def have_keys() -> bool:
+        return all(worker_key(s, name) for name in names)
+
+    assert await s.until(have_keys, 60), "the workers did not start"
     await sleep(3)
     s.ok(91, "a worker that is not listed is given no work", await have_workers(s, 0))
     rogue = Key()

@@ -65,8 +65,11 @@ impl Servers<'_> {
         Ok(())
     }
 
-    /// Copies the data of every guardian whose disk will be stale. All are paused meanwhile, or
-    /// one's copy could hold a vote that the voter's own lacks.
+    /// Copies the data of every guardian whose disk will be stale, one after another. So one's copy
+    /// can hold a vote that the voter's own lacks.
+    ///
+    /// If all go back together, that would give them away before they reach the gate. They are then
+    /// copied at one instant.
     pub(super) fn keep_stale_disks(&mut self) -> Result<()> {
         let faults = &self.setup.workload.faults;
         let mut guardians = Vec::from_iter(self.processes.local.federation().guardian_ids());
@@ -75,13 +78,23 @@ impl Servers<'_> {
                 && faults.iter().any(|it| it.kind == FaultKind::StaleDisk && it.may_hit(guardian))
                 && !self.folder.stale(guardian).exists()
         });
+        let n = self.processes.local.federation().n();
+        let hits_all = |fault: &Fault| {
+            fault.kind == FaultKind::StaleDisk
+                && matches!(&fault.guardians, Victims::Listed(listed) if listed.len() == n)
+        };
+        let at_once = if faults.iter().any(hits_all) { n } else { 1 };
+        guardians.chunks(at_once).try_for_each(|it| self.copy_at_one_instant(it))
+    }
+
+    fn copy_at_one_instant(&mut self, guardians: &[GuardianId]) -> Result<()> {
         guardians.iter().try_for_each(|it| self.processes.set_paused(*it, true))?;
         for node in guardians.iter().copied().map(Node::Guardian) {
             if self.processes.local.pid(node).is_some() {
                 self.processes.local.wait_until_paused(node)?;
             }
         }
-        for &guardian in &guardians {
+        for &guardian in guardians {
             let data = self.folder.layout().data(Node::Guardian(guardian));
             copy_data(&data, &self.folder.stale(guardian))?;
         }
