@@ -37,6 +37,8 @@ pub struct Cheat {
     pub let_out: [usize; Channel::ALL.len()],
 
     pub(super) roster: Vec<PeerKey>,
+    /// What the guardian inside has last put before a vote.
+    pub(super) era_tag: Vec<u8>,
     pub(super) lanes: Lanes,
     /// Each with the time at which it is due.
     pub(super) letters: Vec<(SystemTime, Letter)>,
@@ -145,6 +147,7 @@ impl Cheat {
             is_leading: false,
             let_out: Default::default(),
             roster,
+            era_tag: Vec::new(),
             lanes: Lanes::new(signer),
             letters: Vec::new(),
             posted: Arc::default(),

@@ -10,7 +10,7 @@ use commonware_macros::select;
 use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients, Sender};
 use commonware_runtime::{Clock, IoBufs};
 use harbormint_guardian::{Channels, Runtime};
-use harbormint_ordering::{Vote, wire::Bulk};
+use harbormint_ordering::{Vote, split_era_tag, wire::Bulk};
 use harbormint_protocol::{Entry, GuardianId, LaneBatch, decode, encode};
 use harbormint_transport::keys::PeerKey;
 
@@ -52,6 +52,17 @@ impl Channel {
         Self::Transfer,
         Self::Receipts,
     ];
+
+    /// Attackers see and write such messages without the tag.
+    fn has_era_tags(self) -> bool {
+        matches!(self, Self::Votes | Self::Certificates | Self::Resolver)
+    }
+}
+
+impl Cheat {
+    fn tagged(&self, channel: Channel, bytes: Bytes) -> Bytes {
+        if channel.has_era_tags() { [&self.era_tag[..], &bytes].concat().into() } else { bytes }
+    }
 }
 
 impl Letter {
@@ -140,6 +151,7 @@ async fn deliver(
                 (due, cheat.letters.iter().map(|(at, _)| *at).fold(now + TICK, SystemTime::min))
             });
             for (_, Letter { channel, peers, bytes }) in due {
+                let bytes = gang.with(|cheat| cheat.tagged(channel, bytes));
                 let to = peers.iter().map(|peer| roster[peer.index()].clone()).collect();
                 let is_urgent = matches!(channel, Channel::Votes | Channel::Control);
                 let sent = senders[channel as usize].send(Recipients::Some(to), bytes, is_urgent);
@@ -160,7 +172,8 @@ impl<T> Tapped<T> {
             |cheat: &Cheat, key| Some(GuardianId(cheat.roster.binary_search(key).ok()? as u8));
         let peers =
             self.gang.with(|cheat| peers.iter().filter_map(|it| number(cheat, it)).collect());
-        Letter { channel: self.channel, peers, bytes }
+        let skipped = if self.channel.has_era_tags() { split_era_tag(&bytes).0.len() } else { 0 };
+        Letter { channel: self.channel, peers, bytes: bytes.slice(skipped..) }
     }
 }
 
@@ -181,12 +194,17 @@ impl<S: CheckedSender<PublicKey = PeerKey>> CheckedSender for Tapped<S> {
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
-        let mut letter = self.letter(&self.recipients(), message.into().coalesce().into());
+        let bytes: Bytes = message.into().coalesce().into();
+        if self.channel.has_era_tags() {
+            self.gang.with(|cheat| cheat.era_tag = split_era_tag(&bytes).0.into());
+        }
+        let mut letter = self.letter(&self.recipients(), bytes);
         let addressed = letter.peers.len();
         self.gang.with(|cheat| cheat.note_lane(&letter));
         self.gang.each(|attacker, cheat| attacker.sending(cheat, &mut letter));
         if letter.peers.len() == addressed {
-            return self.end.send(letter.bytes, priority);
+            let bytes = self.gang.with(|cheat| cheat.tagged(self.channel, letter.bytes));
+            return self.end.send(bytes, priority);
         }
         self.gang.with(|cheat| cheat.post(letter));
         Unreliable::new(Feedback::Ok)
@@ -200,11 +218,11 @@ impl<R: Receiver<PublicKey = PeerKey>> Receiver for Tapped<R> {
     async fn recv(&mut self) -> Result<Message<PeerKey>, R::Error> {
         loop {
             let (peer, bytes) = self.end.recv().await?;
-            let letter = self.letter(std::slice::from_ref(&peer), bytes.into());
+            let letter = self.letter(std::slice::from_ref(&peer), bytes.clone().into());
             let mut passes = true;
             self.gang.each(|attacker, cheat| passes &= attacker.receiving(cheat, &letter));
             if passes {
-                return Ok((peer, letter.bytes.into()));
+                return Ok((peer, bytes));
             }
         }
     }
