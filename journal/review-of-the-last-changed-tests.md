@@ -56,4 +56,4 @@ Each row that [bug 1321](bugs/bug-1321-laxer-tests.md) has gained agrees with th
 
 ## Since
 
-The shop's check is back, as `events_hold_no_refunds_token`. The others stay under [bug 1321](bugs/bug-1321-laxer-tests.md).
+The shop's check is back, as `events_hold_no_refunds_token`. Six more are strict again. [Bug 1321](bugs/bug-1321-laxer-tests.md) has those, and the two that are left.

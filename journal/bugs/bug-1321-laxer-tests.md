@@ -13,11 +13,14 @@
 | the probe's `halt_and_back`, `halt_on_a_members_receipt` | The true folders wait if the backups have ordered a block. | That is the product: [bug 1242](bug-1242-true-folders-stay-closed.md). |
 | the package | The units never ran under systemd, nor the release workflow at all. | Neither can run here. |
 
-Three more checks of [the last review](../review-of-the-stricter-checks.md) are still weaker than they could be:
+These checks of [one review](../review-of-the-stricter-checks.md) and [the next](../review-of-the-last-changed-tests.md) are still weaker than they could be:
 
-- The test of bug 231 has 40 shared lines, and neither the server nor the real 262,144.
-- The test of bug 1243 runs no guardian.
+- The test of bug 231 has 40 shared lines, and neither the server nor the real 262,144. [A scene](../patches/ration-scene.patch) for those has not yet run to its end: on a very busy machine it made 136,000 transfers in its 900 s.
+- The test of bug 1243 runs no guardian. The attack needs a dealing of a chosen polynomial, which only the ceremony's crate can make.
 - The shop's benchmark has no cheques of release 0.5.
+- The founders' images are expected to fail, under [bug 1003](bug-1003-images-beside-a-newcomer.md).
+- Two tests with limits in real time run last, on a quiet machine. Each needs one event to come before another, which a busy machine can reverse.
+- The reserve's drawn test, under [bug 1041](bug-1041-entries-made-alone.md).
 
 **No test** is expected to fail for these.
 
@@ -49,6 +52,17 @@ That review found that some cures had loosened a check. These are strict again:
 | the test of bug 1047 | 400 payees enrol one at a time, so that none share a line. |
 | `a_name_is_reached_although_its_first_address_is_silent` | It has 30 s. |
 
+A later review found more. These are strict again:
+
+| check | now |
+|---|---|
+| the probe's `pay_fees` | A proxy holds the payouts back, and the scene asserts that the fees are still owed when it kills the guardians. |
+| the probe's `market_day` | A cheque whose token the scene never saw counts only by a receipt with t signatures, for its making or its cashing. |
+| the probe's `shop_doors` | Spendable and pending must make the whole balance at once, and it must then all become spendable. |
+| the benchmark's `stale_disk` | Folders are copied one after another again, unless one fault takes all guardians back. |
+| the test of bug 1047 | A second one has 1,000 calls, 50 at once, and counts the payees that a restore finds. |
+| `slow-mint.test.ts` | A payment waits one timeout for a silent mint, and less than a second more. |
+
 `wide_lanes` keeps its 60 ms, since at 40 the narrow window does not bind, and it would compare nothing.
 The store's `an_advance_that_is_given_up_at_any_moment_…` and `a_gateway_and_a_web_wallet_serve_with_the_packages_options` close two more gaps.
 
@@ -78,6 +92,3 @@ These are release builds, with the stricter workload and the earlier operators. 
 A fifth run had the first seed, the new operators and a debug build, at a load average of about 600. **It failed.** The campaign killed the reserve for the cut at second 178, and stopped before it had deleted the run files or started the reserve again.
 With no reserve, the replacement was not seated, 2,248 requests stayed unanswered, and the benchmark counted 10,051 wrong answers, most of them for want of the reserve's journal. No note was spent twice.
 We ended the outside checker after ten minutes, and so lost the campaign's error. The earlier cuts had ended up to 7 s late, so we suspect that the guardians were back before their disks. That is not shown.
-
-Eight more checks are weaker than they were. [A later review](../review-of-the-last-changed-tests.md) has each, and what would make it strict again.
-So is the reserve's drawn test, under [bug 1041](bug-1041-entries-made-alone.md).
