@@ -12,4 +12,4 @@ In the second case we suspect that the eras name the new reserve at its URL of t
 
 **Not tried.** `enter` could take those eras too, and check them as it checks the reserve's.
 
-**The test.** `OLD_MINT=1` and `absences_in_a_quiet_mint`, whenever that empties a later guardian's folder.
+**The test.** federation: `a_later_guardian_with_an_empty_disk_comes_back_while_the_reserve_is_down` is expected to fail. The second case has none.

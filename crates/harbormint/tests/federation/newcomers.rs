@@ -10,7 +10,7 @@ use harbormint_devnet::http;
 use harbormint_guardian_server::secrets::read_keys;
 use harbormint_ledger::Replacement;
 use harbormint_protocol::{GuardianId, Petition, Plea, decode, encode};
-use harbormint_testkit::local::Local;
+use harbormint_testkit::local::{Local, Node};
 
 use crate::{
     amended::{carry, get},
@@ -121,5 +121,26 @@ fn a_newcomer_takes_its_seat_without_waiting_for_a_silent_guardian() {
         let seated_at = Instant::now();
         wait_until(|| shell.log().contains(SEATED));
         assert!(seated_at.elapsed() < Duration::from_secs(5), "{:?}", seated_at.elapsed());
+    });
+}
+
+/// The other guardians are open, and could show it the era in which it has its seat.
+#[test]
+fn a_later_guardian_with_an_empty_disk_comes_back_while_the_reserve_is_down() {
+    with_federation(4, async |local, _| {
+        let shell = Shell::new();
+        let mut newcomer = join(local, &shell, "--no-serve");
+        carry(local, &format!("--add-guardian {}", code(&mut newcomer)));
+        assert!(newcomer.succeeds(), "{}", shell.log());
+        local.kill(Node::Reserve).unwrap();
+
+        let line = "guardian --keys keys --data=empty --run=run --threads 2";
+        let _emptied = shell.start(line, &[]);
+        wait_until(|| get(&(local.url(guardian(SITE.0)) + "/status")).is_some());
+        let (began, has_its_era) = (Instant::now(), || shell.log().contains("is in a new era"));
+        wait_until(|| has_its_era() || began.elapsed() > Duration::from_secs(8));
+        harbormint_known_bug::fails(1763, "it waits", || assert!(has_its_era(), "it waits"));
+        local.start(Node::Reserve).unwrap();
+        wait_until(has_its_era);
     });
 }
