@@ -348,7 +348,8 @@ async def reserve_loses_its_key(s: Stage) -> None:
     s.ok(105, "a wallet follows to the new reserve", await s.until(lambda: has_ended(member), 120))
 
     async def is_paid() -> bool:
-        return bool(await s.balance(account) == 10_000)
+        """An old mint has earlier payouts to make again, and the audit fails until it has."""
+        return bool(await s.balance(account) == 10_000 and await s.balance(s.mint.id) == 0)
 
     s.ok(105, "a new reserve makes each payout once, old or new", await s.until(is_paid, 60))
     code, said = await s.run_command("audit", s.rig.invite)
