@@ -160,6 +160,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [review-of-the-tilt-and-the-limits](review-of-the-tilt-and-the-limits.md): the defence against a last dealer, and which of twenty-one further limits stand.
 - [review-of-the-stricter-checks](review-of-the-stricter-checks.md): the checks that were made strict again, and fourteen that were weaker.
 - [review-of-the-last-changed-tests](review-of-the-last-changed-tests.md): nine more checks that were weaker, of which one is back.
+- [review-of-the-last-fixes-of-the-clients](review-of-the-last-fixes-of-the-clients.md) and [of the servers](review-of-the-last-fixes-of-the-servers.md): what those fixes could break, their changed tests, and which limits stand.
 - [one-request-one-call](one-request-one-call.md): how wallets keep from feeding a crowd, and the calls of a payment.
 - [sharing-reads](sharing-reads.md): what wallets' questions cost, and who pays.
 - [real-wallets](real-wallets.md): the benchmark's members as real wallets, and where a gateway's time goes for one.

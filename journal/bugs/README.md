@@ -502,7 +502,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1150](bug-1150-backup-replaces-a-later-one.md): a backup replaces a later one.
 - [1151](bug-1151-shop-backup-replaces-any-file.md): `shop backup` replaces any file.
 - [1152](bug-1152-backup-misses-a-links-target.md): a backup replaces a symbolic link, and misses its target.
-- [1153](bug-1153-damaged-table-pays-more.md): a damaged table is restored as whole, and refunds 70.00 for 30.00. **Partly mended.**
+- [1153](bug-1153-damaged-table-pays-more.md): a damaged table is restored as whole, and refunds 70.00 for 30.00. **Open.**
 - [1154](bug-1154-backup-with-a-damaged-key.md): a backup succeeds with a damaged key.
 - [1155](bug-1155-restore-into-the-own-folder.md): a restore into the reserve's own folder succeeds, and the reserve never starts.
 - [1156](bug-1156-spent-fees-are-paid-out.md): fees that have covered a loss are paid out.
@@ -602,7 +602,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1497](bug-1497-seated-newcomer-does-not-serve.md): `setup join` took its seat and then ended.
 - [1500](bug-1500-deleted-mirror-counts-as-stored.md): a guardian whose mirror was deleted went on saying that it had stored it.
 - [1501](bug-1501-backup-of-a-forked-image.md): the backup of an outdated image did not restore from a pruned mirror.
-- [1502](bug-1502-confirm-erases-entries-made-alone.md): `reserve confirm` gave up entries made alone, and did not say so. **Partly mended.**
+- [1502](bug-1502-confirm-erases-entries-made-alone.md): `reserve confirm` gave up entries made alone, and did not say so.
 - [1560](bug-1560-operators-ignore-a-failure.md): the benchmark's operators ignored a command that failed.
 - [1561](bug-1561-simulated-operators-wait-for-a-cheat.md): simulated operators waited for ever for a cheat's pledge.
 - [1562](bug-1562-young-mint-waits-for-an-old-row.md): a young mint stays closed, for a row "from before the upgrade".
@@ -612,20 +612,20 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1620](bug-1620-lost-request-goes-round.md): after partitions, ordering can return and then stall for 15 s more. **Open.**
 - [1640](bug-1640-paid-order-is-open-after-a-restore.md): an order that was paid is open after a restore.
 - [1641](bug-1641-command-keeps-the-shop-from-starting.md): `key remove` at a stopped shop makes its start fail.
-- [1650](bug-1650-entering-an-era-drops-the-log.md): a backup that enters a later era drops blocks with no copy. **Open.**
+- [1650](bug-1650-entering-an-era-drops-the-log.md): a backup that entered a later era dropped blocks with no copy.
 - [1651](bug-1651-true-folder-after-a-reversion.md): after a reversion, a guardian on its true folder ended at every start.
-- [1652](bug-1652-leaver-cannot-return.md): a leaver that a reversion seats again cannot start on its last folder. **Open.**
-- [1653](bug-1653-tilt-beside-0-5.md): beside guardians of 0.5, a cheating dealer can stop new notes. **Open.**
+- [1652](bug-1652-leaver-cannot-return.md): a leaver that a reversion seated again could not start on its last folder.
+- [1653](bug-1653-tilt-beside-0-5.md): beside guardians of 0.5, a cheating dealer could stop new notes. **Partly mended.**
 - [1654](bug-1654-words-miss-a-lock.md): the words miss some locks that were taken offline. **Open.**
 - [1655](bug-1655-repeated-send.md): a `send` or `lock` that is killed and run again without `--key` pays twice.
 - [1656](bug-1656-offline-payment-has-no-proof.md): a payee can deny an offline payment of its request, or keep two. **Open.**
 - [1657](bug-1657-former-guardians-frame.md): f+1 former guardians can frame an honest one. **Open.**
 - [1658](bug-1658-fork-with-the-reserves-help.md): with a leaver and f cheats, the reserve can fork the ledger. **Open.**
 - [1659](bug-1659-spoiled-lock.md): a payer who does 2^64 work can spoil a final locked token. **Open.**
-- [1661](bug-1661-slips-of-the-rations.md): two slips of the reserve's rations. **Open.**
+- [1661](bug-1661-slips-of-the-rations.md): two slips of the reserve's rations.
 - [1662](bug-1662-refunds-number-after-a-restore.md): after a restore, a refund's `operation` named another customer's refund.
 - [1663](bug-1663-a-test-of-a-race-may-not-race.md): a test of two devices that race failed when they did not.
-- [1664](bug-1664-a-test-of-stand-ins-counts-too-late.md): a test of stand-ins counted after the authors had named others. **Partly mended.**
+- [1664](bug-1664-a-test-of-stand-ins-counts-too-late.md): a test of stand-ins counted the wrong thing.
 - [1665](bug-1665-old-mint-has-no-whole-run.md): the probe has never passed a whole run on an old mint. **Open.**
 - [1666](bug-1666-reconcile-trusts-an-earlier-download.md): `reconcile` passed a short bank, by the balance of an earlier download.
 - [1667](bug-1667-joined-files-credit-twice.md): bank files that were joined into one credited a transfer twice.
@@ -635,6 +635,15 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1671](bug-1671-payroll-calls-paid-rows-unpaid.md): with the mint silent, a restored wallet called paid rows unpaid.
 - [1672](bug-1672-reconcile-misses-a-notification.md): `reconcile` can call a sound bank short until the next statement. **Open.**
 - [1673](bug-1673-three-texts-were-misread.md): three texts were read in part, with no objection.
+- [1700](bug-1700-earlier-backup-gives-up-the-spare-log.md): a restore from an earlier backup gave up what the spare log had.
+- [1740](bug-1740-unheard-handover.md): guardians that had missed a handover at the reserve never took it from their peers.
+- [1741](bug-1741-newcomers-operator-has-no-seat.md): a later guardian's operator can be told that it has no seat. **Open.**
+- [1742](bug-1742-lagging-gateway-rejects-a-deposit.md): a gateway that has missed a change of guardians can reject a true deposit. **Open.**
+- [1760](bug-1760-whole-purse-read-for-each-record.md): Node's store read an old wallet again for each record that it became.
+- [1761](bug-1761-every-start-checks-every-share-key.md): each wallet command checked every share key that the mint had ever had.
+- [1762](bug-1762-refusals-on-credit.md): refusals of pipelined calls put a gateway's budget in debt.
+- [1763](bug-1763-newcomer-needs-the-reserve.md): a later guardian with an empty disk needs the reserve. **Open.**
+- [1764](bug-1764-cheats-cannot-read-tagged-votes.md): the lab's cheats could not read the votes of a later era.
 - [1780](bug-1780-accepted-deposit-is-never-collected.md): an accepted deposit stayed pending once a guardian and the reserve were replaced.
 - [1781](bug-1781-lost-key-debits-anothers-cash-out.md): after a lost key, one member's waiting cash-out was taken for another's payout. **Open.**
 - [1782](bug-1782-lost-key-strands-cash.md): after a lost key, cash that waited at the counter was on no list.

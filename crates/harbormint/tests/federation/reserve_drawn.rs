@@ -121,9 +121,18 @@ fn back_up(local: &Local, office: &Office, backups: &mut u32) {
     *backups += 1;
 }
 
-/// Each disaster meets the reserve with all guardians, alone with some, and alone with none.
+#[test]
+fn nothing_told_is_lost_or_paid_twice_if_a_backup_follows_each_restore() {
+    play(true);
+}
+
 #[test]
 fn nothing_told_is_lost_or_paid_twice_through_drawn_backups_images_lost_disks_and_spells() {
+    play(false);
+}
+
+/// Each disaster meets the reserve with all guardians, alone with some, and alone with none.
+fn play(backs_up_after_restores: bool) {
     with_charter(4, euros, async |local, member| {
         let (office, mut rng, mut backups) = (Office::open(local), seeds::rng(), 0);
         office.keeper(&format!("credit {} 200.00", office.address));
@@ -175,6 +184,9 @@ fn nothing_told_is_lost_or_paid_twice_through_drawn_backups_images_lost_disks_an
             told.check(&office);
             local.start_all().unwrap();
             backups_at_restore = backups;
+            if backs_up_after_restores {
+                back_up(local, &office, &mut backups);
+            }
         }
         told.enter(&office, Entry::Export);
         assert!(office.refused("export last").contains("nothing waits"));
