@@ -642,7 +642,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1760](bug-1760-whole-purse-read-for-each-record.md): Node's store read an old wallet again for each record that it became.
 - [1761](bug-1761-every-start-checks-every-share-key.md): each wallet command checked every share key that the mint had ever had.
 - [1762](bug-1762-refusals-on-credit.md): refusals of pipelined calls put a gateway's budget in debt.
-- [1763](bug-1763-newcomer-needs-the-reserve.md): a later guardian with an empty disk needs the reserve. **Open.**
+- [1763](bug-1763-newcomer-needs-the-reserve.md): a later guardian with an empty disk needs the reserve. **Partly mended.**
 - [1764](bug-1764-cheats-cannot-read-tagged-votes.md): the lab's cheats could not read the votes of a later era.
 - [1780](bug-1780-accepted-deposit-is-never-collected.md): an accepted deposit stayed pending once a guardian and the reserve were replaced.
 - [1781](bug-1781-lost-key-debits-anothers-cash-out.md): after a lost key, one member's waiting cash-out was taken for another's payout. **Open.**

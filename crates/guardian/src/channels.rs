@@ -98,7 +98,8 @@ pub async fn connect<E: Runtime, R: Board>(
     setup: &Setup<R>,
 ) -> Result<Channels<Outbox<peers::Sender<E>>, peers::Receiver>, Error> {
     let who = (&*setup.federation, &*setup.keys);
-    recovery_io::era::handover::enter(context, who, &setup.folder, &setup.reserve).await?;
+    let sources = (&setup.reserve, &setup.controls.eras);
+    recovery_io::era::handover::enter(context, who, &setup.folder, sources).await?;
     let config = peers::Config {
         namespace: setup.federation.id().0.to_vec(),
         identity: setup.keys.identity.clone(),

@@ -124,7 +124,7 @@ fn a_newcomer_takes_its_seat_without_waiting_for_a_silent_guardian() {
     });
 }
 
-/// The other guardians are open, and could show it the era in which it has its seat.
+/// The other guardians are open, and show it the era in which it has its seat.
 #[test]
 fn a_later_guardian_with_an_empty_disk_comes_back_while_the_reserve_is_down() {
     with_federation(4, async |local, _| {
@@ -136,11 +136,7 @@ fn a_later_guardian_with_an_empty_disk_comes_back_while_the_reserve_is_down() {
 
         let line = "guardian --keys keys --data=empty --run=run --threads 2";
         let _emptied = shell.start(line, &[]);
-        wait_until(|| get(&(local.url(guardian(SITE.0)) + "/status")).is_some());
-        let (began, has_its_era) = (Instant::now(), || shell.log().contains("is in a new era"));
-        wait_until(|| has_its_era() || began.elapsed() > Duration::from_secs(8));
-        harbormint_known_bug::fails(1763, "it waits", || assert!(has_its_era(), "it waits"));
-        local.start(Node::Reserve).unwrap();
-        wait_until(has_its_era);
+        wait_until(|| shell.log().contains("is in a new era"));
+        wait_until(|| shell.log().contains("monitor: live"));
     });
 }

@@ -55,12 +55,13 @@ struct Handover {
 }
 
 /// Gives the federation the roster of the data folder's era. A newcomer whose folder is of none in
-/// which it has its seat first waits for the reserve to show one. A leaver asks it once.
+/// which it has its seat first waits for the reserve to show one, or else the other guardians. A leaver asks
+/// the reserve once.
 pub(crate) async fn enter(
     context: &impl Runtime,
     (federation, keys): (&Federation, &GuardianKeys),
     data: &Folder,
-    reserve: &impl Board,
+    (reserve, handed_in): (&impl Board, &watch::Sender<Eras>),
 ) -> Result<(), Error> {
     let quarantine = data.quarantine();
     let open = async || {
@@ -97,8 +98,9 @@ pub(crate) async fn enter(
     }
     while !federation.under_each_roster().any(|it| is_seated(&it)) {
         let minutes = ask_reserve(context, reserve.minutes()).await.ok();
-        match minutes.filter(|it| it.eras.extends(&eras, federation)) {
-            Some(later) if federation.enter(&later.eras) => eras = later.eras,
+        let shown = minutes.map_or_else(|| handed_in.borrow().clone(), |it| it.eras);
+        match Some(shown).filter(|it| it.extends(&eras, federation)) {
+            Some(later) if federation.enter(&later) => eras = later,
             _ => context.sleep(RESERVE_RETRY_INTERVAL).await,
         }
     }
