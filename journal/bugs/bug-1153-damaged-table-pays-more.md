@@ -32,7 +32,7 @@ A row of a larger table that was only read, and damage to an index, were noticed
 
 We did not have the reserve check at each call, which would hold up the guardians' rows, and read the tables again for each page of a statement. Views that check each row would take no upsert.
 
-**Cost.** Each such command reads those tables once. We have not timed that at full size.
+**Cost.** Each such command reads those tables once. On a busy machine, a separate test measured 0.6 s with 50,000 transfers in the books, and 2 to 3.7 s with 200,000, where `dismiss` had taken under 0.1 s. So an import's time grows with old transfers again, though it holds up no other call.
 
 **Tests.** `test_a_running_reserve_does_not_list_a_damaged_row_of_a_large_table` in `lab/blackbox/test_open_reserve.py`, and reserve-server: `an_index_that_differs_from_its_table_is_found_while_the_reserve_runs`.
 

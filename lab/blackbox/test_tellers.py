@@ -36,8 +36,8 @@ class Tellers(InTown):
 
     def test_two_references_name_nobody(self) -> None:
         key, own = self.add("Market"), self.town.ada("deposit")["reference"]
-        with self.assertRaises(urllib.error.HTTPError):
-            self.town.teller(key=key, reference=f"{own} RF98ZZZZZZZZX0")
+        both = self.town.teller(key=key, reference=f"{own} RF98ZZZZZZZZX0")
+        self.assertIn("not one member's", both.get("objection", ""))
         self.assertIn("customer", self.town.teller(key=key, reference=own[2:]))
 
     def test_a_restored_reserve_never_denies_an_entry_that_it_has(self) -> None:

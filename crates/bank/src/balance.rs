@@ -26,7 +26,7 @@ pub struct Closing {
     /// How many entries its statement has, and the references of the first and the last.
     #[serde(default)]
     entries: (usize, Vec<String>),
-    /// The day of the last entry that it includes, or else of its opening balance.
+    /// The day of the last entry that it includes, or of its opening balance if that is later.
     #[serde(skip)]
     #[borsh(skip)]
     unchanged_since: Option<String>,
@@ -161,7 +161,7 @@ impl Balances {
         }
         let (opened, opening) = self.opening.map(|(day, it)| (day, scale.floor(it))).unzip();
         let last = entries.iter().filter(|(it, _)| it.is_in_balance).map(|(it, _)| &it.date).max();
-        let unchanged_since = last.cloned().or(opened).filter(|it| !it.is_empty());
+        let unchanged_since = last.cloned().max(opened).filter(|it| !it.is_empty());
         let (amount, sequence) = (scale.floor(closing), self.sequence);
         let ends = entries.first().into_iter().chain(entries.last());
         let entries = (entries.len(), ends.map(|(it, _)| it.reference.clone()).collect());

@@ -26,6 +26,7 @@ use crate::{
     book::Book,
     folder::{self, DATABASE, commits_in, read_key, read_only, save_identity},
     mirror::{
+        alone::misses_entries,
         replay::{self, Heard},
         spare::{SpareLog, remove_if_there},
     },
@@ -49,7 +50,12 @@ pub fn back_up(folder: &Path, file: &Path) -> io::Result<u64> {
     let source =
         if fs::exists(&database)? { read_only(&database) } else { Connection::open_in_memory() };
     let copy = snapshot(&source.map_err(io::Error::other)?, draft.path())?;
-    let spare = SpareLog::beside(draft.path(), &key.public())?;
+    // The folder's spare log may be the only copy of entries that it lacks, so that stays its spare log.
+    let (earlier, is_outdated) = (SpareLog::of(folder), misses_entries(&copy).unwrap_or(false));
+    let spare = match earlier.clone().filter(|it| is_outdated && it.0.exists()) {
+        Some(earlier) => earlier,
+        None => SpareLog::beside(draft.path(), &key.public())?,
+    };
     let path = spare.0.as_os_str().as_bytes();
     let row = (key.seed(), path, checksum([0; 32], &path));
     copy.execute_batch(
@@ -78,7 +84,7 @@ pub fn back_up(folder: &Path, file: &Path) -> io::Result<u64> {
             )
         })
     })?;
-    let (backed_up, earlier) = (head.unwrap_or_default().number, SpareLog::of(folder));
+    let backed_up = head.unwrap_or_default().number;
     spare.create_for(folder)?;
     // The backup is good without these notes, and the earlier disk may be away.
     _ = spare.name_at(&spare, backed_up);

@@ -76,7 +76,7 @@ fn vouch(folder: &Path, accepts_loss: bool) -> io::Result<u64> {
     anchorage.transact(&mut book, vouch)?
 }
 
-/// The mints that have accounts at the stopped reserve in `folder`.
+/// The mints that have accounts at the reserve in `folder`.
 pub fn registered_mints(folder: &Path) -> io::Result<Vec<Federation>> {
     let database = folder.join(DATABASE);
     if commits_in(&database)? == 0 {
@@ -174,6 +174,8 @@ pub(crate) fn commits_in(database: &Path) -> io::Result<u64> {
             schema::VERSION
         )));
     }
+    // The keeper's commands read it while the reserve writes.
+    let _snapshot = connection.unchecked_transaction().map_err(unreadable)?;
     let commits = tables::commits(&connection).map_err(unreadable)?;
     if commits > 0
         && let Some(rot) = corruption::find(&connection).map_err(unreadable)?

@@ -14,7 +14,7 @@ use harbormint_reserve::{
     Error, Holding, HttpReserve, Keeper, Refusal, Rejection, Reserve, Terms, Transfer,
     limits::{REFUSALS_PER_PAYER_MAX, REFUSALS_SHARED_MAX, SUPPLY_MAX},
 };
-use harbormint_reserve_server::LocalReserve;
+use harbormint_reserve_server::{LocalReserve, registered_mints};
 use tempfile::TempDir;
 
 struct Kept {
@@ -65,6 +65,19 @@ impl Kept {
         let query = format!("SELECT count(*) FROM {table}");
         database.and_then(|it| it.query_row(&query, (), |row| row.get(0))).expect("it is there")
     }
+}
+
+#[tokio::test]
+async fn a_folder_that_is_being_written_is_not_called_damaged() {
+    let kept = Kept::start(0).await;
+    let folder = kept.folder.path().to_owned();
+    let account = kept.cast.account();
+    let credit = async |amount| kept.enter(Credit, account, amount).await.expect("it is entered");
+    iter(1..500).for_each_concurrent(32, &credit).await;
+    let read = move || (0..20).try_for_each(|_| registered_mints(&folder).map(drop));
+    let reading = tokio::task::spawn_blocking(read);
+    iter((500..).take_while(|_| !reading.is_finished())).for_each_concurrent(4, &credit).await;
+    reading.await.expect("it does not panic").expect("the folder is sound");
 }
 
 #[tokio::test]

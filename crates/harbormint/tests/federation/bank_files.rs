@@ -431,7 +431,10 @@ fn no_earlier_download_hides_that_the_bank_is_short() {
             assert!(said.contains("less than the reserve owes"), "{said}");
         };
         let period = report("12-31", ["0", "100"], &on("01-04", credit("100", "A")));
-        assert_even(office, &period.replace("2027-12-31", "9999-12-31"));
+        let ahead = |report: String, opened| {
+            report.replacen("12-31", opened, 1).replace("2027-12-31", "9999-12-31")
+        };
+        assert_even(office, &ahead(period, "01-01"));
 
         let noon = on("01-05", credit("60", "B"));
         assert_even(office, &report("01-05", ["100", "160"], &noon));
@@ -444,6 +447,11 @@ fn no_earlier_download_hides_that_the_bank_is_short() {
             .refused(reconcile(office, &report("01-06", ["100", "40"], &on("01-06", spent("D")))));
         let said = office.refused(reconcile(office, &report("01-06", ["100", "100"], "")));
         assert!(said.contains("120.00 EUR less"), "{said}");
+
+        // Its only entry is booked back to before it opens.
+        let period = report("12-31", ["40", "-20"], &on("01-02", spent("E")));
+        let said = office.refused(reconcile(office, &ahead(period, "01-07")));
+        assert!(said.contains("180.00 EUR less"), "{said}");
     });
 }
 

@@ -17,7 +17,7 @@ use axum::{Extension, Router, body::Bytes, extract::State, routing::post};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_mirror::{Head, Header, Log, RECORD_BYTES_MAX, Record, Spell};
 use harbormint_protocol::decode;
-use rusqlite::Result;
+use rusqlite::{Connection, Result};
 use tokio::time::Instant;
 
 use super::{changes, recorder::Recorder, spare::SpareLog};
@@ -212,9 +212,8 @@ impl Book {
         }
     }
 
-    /// Whether it lacks entries that were made alone, and that its keeper has not given up.
     pub fn misses_entries(&self) -> Result<bool> {
-        self.tables.0.prepare("SELECT 1 FROM missed_spells WHERE NOT is_given_up")?.exists(())
+        misses_entries(&self.tables.0)
     }
 
     /// Goes on without them. They may have been exports, or a teller's removal.
@@ -226,6 +225,11 @@ impl Book {
         }
         Ok(())
     }
+}
+
+/// Whether `database` lacks entries that were made alone, and that its keeper has not given up.
+pub(crate) fn misses_entries(database: &Connection) -> Result<bool> {
+    database.prepare("SELECT 1 FROM missed_spells WHERE NOT is_given_up")?.exists(())
 }
 
 /// The seal is the proof, so it does not matter who calls.
