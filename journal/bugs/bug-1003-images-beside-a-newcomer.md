@@ -26,7 +26,7 @@ It does not enter the later era, and tells neither its peers nor the reserve, so
 
 This needs no new file or timer. A reboot clears the note, and the guardians are then as they were until the gateway reaches them again. It costs a gateway of a changed mint one more call every 2 s.
 The images of seven guardians stop serving within 6 s, when the third has been asked.
-Wallets do not post their handovers. One that calls the images only refuses them, so while every gateway that knows is off, others can still be paid twice. That and the reboot are bugs, which no test shows.
+Wallets do not post their handovers. One that calls the images only refuses them, so while every gateway that knows is off, others can still be paid twice. That and the reboot are bugs. A test shows the reboot, but none shows the wallet's case.
 A separate review found that our first version took any later step at that page. A stranger could have posted a fresh seal there, and so have forced `--accept-loss` on a restart. Only a later roster counts now.
 
 Until that gateway has dialled the founders, a member who has not heard of the change can be paid with a spent note, if it calls them directly or through another gateway that has not.
@@ -78,3 +78,4 @@ With bug 1650 mended it would lose no block, but operators would have to revert,
 - `a_step_that_seats_nobody_outdates_no_folder_when_it_is_posted_as_a_handover`
 - `a_members_receipt_with_its_links_halts_founders_images`
 - `founders_images_that_have_opened_stop_once_the_newcomer_starts`, for the case that cannot be told
+- `test_images_that_a_gateway_has_stopped_pay_no_token_twice_after_a_reboot`, in `lab/blackbox/test_open_roster.py`, which is expected to fail

@@ -1,6 +1,6 @@
 # Bug 1071: a reversed credit stays with a member who has paid since
 
-**Mended** for money that is still in the account, but for one case under "What failed", which has no test. Found while mending [bug 1060](bug-1060-reversal-is-credited.md).
+**Mended** for money that is still in the account, but for one case under "What failed", whose test is expected to fail. Found while mending [bug 1060](bug-1060-reversal-is-credited.md).
 
 **How it shows.** A member is credited 50.00 and 10.00, and deposits 10.00. The bank then reverses the 50.00. The member still holds it, and can deposit it. The reversal is listed with their address, `reconcile` is short, and their next transfer of 50.00 makes up for it.
 
@@ -18,3 +18,4 @@ The account may hold other money by then, so a wrong guess costs more than befor
 **What cannot be mended.** What the member has turned into notes or paid to others is out of the reserve's reach: notes are blind, so that nobody can tell which are theirs. The keeper's claim for that is against the member. Letting the debit wait as one from the keeper's records does would stop all accounts, so that any payer could close the reserve with a recall.
 
 **The tests.** harbormint: `a_reversed_credit_is_undone_although_its_member_has_paid_since`, `a_reversal_that_is_in_any_doubt_takes_no_other_money_for_a_spent_credit`, `a_credit_that_its_own_file_reverses_leaves_an_account_as_it_was_whatever_that_holds`, and for what is spent `a_reversed_credit_that_was_spent_is_named_and_not_credited_anew`.
+The open case has `test_a_reversal_takes_no_earlier_credit_while_its_own_is_listed_as_a_repeat`, in `lab/blackbox/test_open_bank.py`.

@@ -8,4 +8,5 @@
 
 **What could mend it.** `amend` could take `--reserve-url`, as `recover` does, and try the reserve's earlier URLs too. It should say that it could not reach the mint. That has not been tried.
 
-**No test** shows it.
+**The test** is `test_a_newcomers_operator_who_reaches_no_founder_is_not_told_it_has_no_seat`, in `lab/blackbox/test_open_roster.py`. It is expected to fail.
+It stops the founders and the reserve where they would have moved, since either leaves the command with only closed addresses.

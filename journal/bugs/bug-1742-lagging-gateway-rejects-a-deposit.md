@@ -8,4 +8,4 @@
 
 **What could mend it.** To ask first, and to give error 302 if too few guardians answer. That has not been tried.
 
-**No test** shows it.
+**The test** is `test_a_gateway_that_has_missed_a_new_guardian_calls_no_true_deposit_bad`, in `lab/blackbox/test_open_roster.py`. It is expected to fail.

@@ -18,6 +18,8 @@ class Trap(ThreadingHTTPServer):
         self.delivers = False
         # So many of the victim's requests are served before the one that kills it.
         self.spared = 0
+        # The last request that was not delivered.
+        self.caught = b""
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def interrupt(self, wallet: Wallet, *words: object, delivers: bool, given: str = "") -> None:
@@ -37,6 +39,7 @@ class _Relay(BaseHTTPRequestHandler):
         if victim and self.server.spared:
             victim, self.server.spared = None, self.server.spared - 1
         if victim and not self.server.delivers:
+            self.server.caught = body or b""
             return victim.kill()
         call = urllib.request.Request(self.server.gateway + self.path, body, dict(self.headers))
         try:
