@@ -633,10 +633,10 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1669](bug-1669-three-zeros-pay-a-thousandfold.md): with no decimals, one column of wages was read in two ways.
 - [1670](bug-1670-restore-leaves-the-words-to-the-shell.md): at a terminal, `restore` left the pasted words to the shell.
 - [1671](bug-1671-payroll-calls-paid-rows-unpaid.md): with the mint silent, a restored wallet called paid rows unpaid.
-- [1672](bug-1672-reconcile-misses-a-notification.md): `reconcile` can call a sound bank short until the next statement. **Open.**
+- [1672](bug-1672-reconcile-misses-a-notification.md): `reconcile` can misjudge the closing day until the next day's statement. **Open.**
 - [1673](bug-1673-three-texts-were-misread.md): three texts were read in part, with no objection.
 - [1674](bug-1674-go-alone-calls-a-sound-folder-damaged.md): `go-alone` called the folder of a busy reserve damaged.
-- [1675](bug-1675-backup-of-an-outdated-image-loses-entries.md): the backup of an outdated image, in another folder, lost entries that were made alone.
+- [1675](bug-1675-backup-of-an-image-loses-the-spare-log.md): the backup of a disk image, in another folder, lost entries that were made alone.
 - [1700](bug-1700-earlier-backup-gives-up-the-spare-log.md): a restore from an earlier backup gave up what the spare log had.
 - [1740](bug-1740-unheard-handover.md): guardians that had missed a handover at the reserve never took it from their peers.
 - [1741](bug-1741-newcomers-operator-has-no-seat.md): a later guardian's operator can be told that it has no seat. **Open.**

@@ -19,3 +19,5 @@ The account may hold other money by then, so a wrong guess costs more than befor
 
 **The tests.** harbormint: `a_reversed_credit_is_undone_although_its_member_has_paid_since`, `a_reversal_that_is_in_any_doubt_takes_no_other_money_for_a_spent_credit`, `a_credit_that_its_own_file_reverses_leaves_an_account_as_it_was_whatever_that_holds`, and for what is spent `a_reversed_credit_that_was_spent_is_named_and_not_credited_anew`.
 The open case has `test_a_reversal_takes_no_earlier_credit_while_its_own_is_listed_as_a_repeat`, in `lab/blackbox/test_open_bank.py`.
+
+**Two more faults of `assign`,** which a separate test of the last fixes found, are open and have no test. If a reversal's own credit was withheld and dismissed, assigning the reversal takes an earlier equal credit too, where the guide says to dismiss it. And after it has taken a part, a second `assign` cannot take the rest.

@@ -395,24 +395,22 @@ class Alone(InTown):
         self.restore("late")
         self.assertEqual(self.town.ada("account")["amount"], 1300)
 
-    def test_a_backup_of_an_outdated_image_elsewhere_keeps_its_spare_log(self) -> None:
-        address = self.town.ada("account")["address"]
+    def test_a_backup_of_an_image_to_another_folder_keeps_its_spare_log(self) -> None:
+        backup = partial(self.mint.run, "reserve", "backup", "--data=data/reserve")
+        backup("papers/monday.backup")
         self.take_image()
-        self.mint.kill(*(f"guardian-{number}" for number in range(7)))
-        self.town.keeper("go-alone")
-        self.town.keeper("credit", address, "3.00", "--reference=alone")
+        self.mint.kill(*(f"guardian-{number}" for number in GUARDIANS))
+        self.credit_alone()
+        self.mint.kill("reserve")
+        (self.folder / "papers/tuesday").mkdir()
+        self.mint.run("reserve", "backup", "papers/tuesday/next.backup", "--data=image")
         self.start_image()
         self.until_outdated()
-        (self.folder / "papers/tuesday").mkdir()
-        self.mint.run("reserve", "backup", "--data=data/reserve", "papers/tuesday/next.backup")
         self.mint.kill("reserve")
-        for number in range(7):
-            self.mint.start_guardian(number)
-        until("they are up", lambda: all(self.mint.get(it, "/status") for it in GUARDIANS))
+        self.open_the_mint(GUARDIANS)
         self.mint.start_reserve()
         self.restore("tuesday/next")
-        self.mint.await_ready(GUARDIANS)
-        self.assertEqual(self.town.ada("account")["amount"], 1300)
+        self.assertEqual(self.town.ada("account")["amount"], 6000)
 
     def test_a_refused_credit_adds_nothing_to_the_log_of_an_outdated_folder(self) -> None:
         address = self.town.ada("account")["address"]

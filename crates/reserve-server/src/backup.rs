@@ -26,7 +26,7 @@ use crate::{
     book::Book,
     folder::{self, DATABASE, commits_in, read_key, read_only, save_identity},
     mirror::{
-        alone::misses_entries,
+        alone::MadeAlone,
         replay::{self, Heard},
         spare::{SpareLog, remove_if_there},
     },
@@ -50,9 +50,13 @@ pub fn back_up(folder: &Path, file: &Path) -> io::Result<u64> {
     let source =
         if fs::exists(&database)? { read_only(&database) } else { Connection::open_in_memory() };
     let copy = snapshot(&source.map_err(io::Error::other)?, draft.path())?;
-    // The folder's spare log may be the only copy of entries that it lacks, so that stays its spare log.
-    let (earlier, is_outdated) = (SpareLog::of(folder), misses_entries(&copy).unwrap_or(false));
-    let spare = match earlier.clone().filter(|it| is_outdated && it.0.exists()) {
+    let (length, earlier) = (journal_length(&copy)?, SpareLog::of(folder));
+    // A spare log may be the only copy of entries that the folder lacks. It then stays the folder's.
+    let has_more = |spare: &SpareLog| {
+        let made = spare.last().ok().flatten().and_then(|it| MadeAlone::of(&it, &key));
+        made.is_some_and(|it| it.is_missed_by(&copy, length) == Ok(true))
+    };
+    let spare = match earlier.clone().filter(has_more) {
         Some(earlier) => earlier,
         None => SpareLog::beside(draft.path(), &key.public())?,
     };
@@ -70,7 +74,6 @@ pub fn back_up(folder: &Path, file: &Path) -> io::Result<u64> {
             "the reserve's database lacks commits that it has answered from",
         ));
     }
-    let length = journal_length(&copy)?;
     let has_log = copy.table_exists(None, "mirror").map_err(io::Error::other)?;
     let head = has_log.then(|| Log(&copy).head()).transpose().map_err(io::Error::other)?;
     draft.finish(move |old, _| {

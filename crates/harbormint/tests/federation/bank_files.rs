@@ -471,3 +471,18 @@ fn a_notification_of_the_closing_day_counts_beside_an_equal_entry() {
         });
     });
 }
+
+#[test]
+fn a_second_download_with_new_entries_at_both_ends_is_the_later() {
+    harbormint_known_bug::fails(1672, "10.00 EUR less", || {
+        with_office(|office| {
+            let credit = |amount, name| entry(amount, name, &text(&office.reference));
+            assert_even(office, &report("01-08", ["0", "60"], &credit("60", "A")));
+            let spent = entry("-70", "B", &text("Card payment"));
+            let night =
+                report("01-08", ["0", "0"], &(spent + &credit("60", "A") + &credit("10", "C")));
+            let said = office.refused(reconcile(office, &night));
+            assert!(said.contains("70.00 EUR less"), "{said}");
+        });
+    });
+}

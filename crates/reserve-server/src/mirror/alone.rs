@@ -61,6 +61,22 @@ impl MadeAlone {
         let spell = record.spell(key).or(is_old.then_some(BEFORE_MARKS))?;
         Some(Self { spell, header: record.header, head: record.head() })
     }
+
+    /// Whether `database`, whose journal has this `length`, lacks these entries, and has not given them up.
+    pub fn is_missed_by(self, database: &Connection, length: u64) -> Result<bool> {
+        let (Self { spell, header, head }, log) = (self, Log(database));
+        let is_no_loss = match spell {
+            // If it has more lines than this folder, the pin decides.
+            BEFORE_MARKS => header.journal_length > length,
+            // Every entry has a line.
+            _ => log.find(header.previous)? == Some(header.journal_length),
+        };
+        if is_no_loss || head.number < log.first()? || log.find(head)?.is_some() {
+            return Ok(false);
+        }
+        let given_up = "SELECT 1 FROM missed_spells WHERE spell = ? AND is_given_up";
+        Ok(!database.prepare(given_up)?.exists([spell.0])?)
+    }
 }
 
 /// How far one run has written the spare log.
@@ -175,19 +191,10 @@ impl Book {
     }
 
     /// Remembers it if this folder lacks the entries up to `made`. Returns whether that is news.
-    pub fn compare_with(&self, MadeAlone { spell, header, head }: MadeAlone) -> Result<bool> {
-        let log = Log(&self.tables.0);
-        let is_no_loss = match spell {
-            // If it has more lines than this folder, the pin decides.
-            BEFORE_MARKS => header.journal_length > self.tables.length(),
-            // Every entry has a line.
-            _ => log.find(header.previous)? == Some(header.journal_length),
-        };
-        if is_no_loss || head.number < log.first()? || log.find(head)?.is_some() {
-            return Ok(false);
-        }
+    pub fn compare_with(&self, made: MadeAlone) -> Result<bool> {
         let insert = "INSERT OR IGNORE INTO missed_spells VALUES (?, 0)";
-        Ok(self.tables.0.execute(insert, [spell.0])? > 0)
+        Ok(made.is_missed_by(&self.tables.0, self.tables.length())?
+            && self.tables.0.execute(insert, [made.spell.0])? > 0)
     }
 
     /// [`Self::compare_with`] the last record of a spare log.
@@ -212,8 +219,9 @@ impl Book {
         }
     }
 
+    /// Whether it lacks entries that were made alone, and that its keeper has not given up.
     pub fn misses_entries(&self) -> Result<bool> {
-        misses_entries(&self.tables.0)
+        self.tables.0.prepare("SELECT 1 FROM missed_spells WHERE NOT is_given_up")?.exists(())
     }
 
     /// Goes on without them. They may have been exports, or a teller's removal.
@@ -225,11 +233,6 @@ impl Book {
         }
         Ok(())
     }
-}
-
-/// Whether `database` lacks entries that were made alone, and that its keeper has not given up.
-pub(crate) fn misses_entries(database: &Connection) -> Result<bool> {
-    database.prepare("SELECT 1 FROM missed_spells WHERE NOT is_given_up")?.exists(())
 }
 
 /// The seal is the proof, so it does not matter who calls.
