@@ -6,6 +6,6 @@
 
 **The cause.** The parser read on after the root element had ended. Two entries of one file are taken for two transfers.
 
-**The fix.** A second root is refused, with the advice to import each file by itself.
+**The fix.** Any element after the `Document` is refused, with the advice to import each file by itself.
 
 **The test.** bank: `a_bad_file_is_refused_with_its_cause`.

@@ -67,8 +67,8 @@ pub(crate) fn walk(
             }
             Event::End(_) => {
                 visit(Element { path: &path, text: text.trim(), currency: &currency })?;
+                has_ended = path == "/Document";
                 path.truncate(path.rfind('/').unwrap_or_default());
-                has_ended = path.is_empty();
                 text.clear();
             }
             Event::Text(part) => text.push_str(&part),

@@ -51,6 +51,7 @@ fn versions_prefixes_and_encodings_give_the_same_entry() {
     for file in [
         version_8.into_bytes(),
         plain.replace("BOOK", "Book").into_bytes(),
+        format!("<AppHdr><BizMsgIdr>1</BizMsgIdr></AppHdr>{plain}").into_bytes(),
         prefixed.into_bytes(),
         format!("\u{feff}{}", declared("UTF-8")).into_bytes(),
         declared("ISO-8859-1").chars().map(|it| it as u8).collect(),
