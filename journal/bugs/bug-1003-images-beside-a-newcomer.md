@@ -25,6 +25,7 @@ The guardian notes in its run file that it is outdated, and starts again. It the
 It does not enter the later era, and tells neither its peers nor the reserve, so no ledger is touched. A guardian that merely lagged hears of the era from those, and goes on as after any handover.
 
 This needs no new file or timer. A reboot clears the note, and the guardians are then as they were until the gateway reaches them again. It costs a gateway of a changed mint one more call every 2 s.
+A signed restart of outdated images needs a roll call, so with one guardian off it waits for f+1 operators' `--confirm-copy`. A separate test found that cost.
 The images of seven guardians stop serving within 6 s, when the third has been asked.
 Wallets do not post their handovers. One that calls the images only refuses them, so while every gateway that knows is off, others can still be paid twice. That and the reboot are bugs. A test shows the reboot, but none shows the wallet's case.
 A separate review found that our first version took any later step at that page. A stranger could have posted a fresh seal there, and so have forced `--accept-loss` on a restart. Only a later roster counts now.

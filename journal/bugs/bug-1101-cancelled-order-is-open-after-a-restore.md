@@ -37,3 +37,5 @@ A till's key must not use the money up on fees. So at a mint with a fee it gets 
 **The limit.** A shop that has never held a note, or whose mint is down, can file nothing. `a_cancelled_order_that_an_unnoticed_image_opens_again_is_paid_once_and_announced` asserts what it then does.
 
 The test is `a_cancelled_order_and_a_removed_code_stay_so_after_a_restore`.
+
+**The cost in calls.** A cancellation takes two at the gateway. In a separate test, two sales and five cancellations a second passed its default limit, and sales then took up to 14 s.

@@ -8,6 +8,7 @@
 |---|---|---|
 | the probe's `stuffing_leader` | On a busy machine it does not end. | Its cheat must keep a term for seven minutes, with a timeout of 250 ms that no option changes. Ordering's `lures::` check the same bound in simulated time. |
 | the campaign `rollbacks` | On a busy machine, requests are open after the 60 s for healing. | The generator itself is then seconds late. A longer time would be a looser limit. |
+| the workload `slow_refill` | On a busy machine the mint stays closed. | Two emptied guardians have about a second to begin their lanes before they are paused. If one is late, three disks are lost at once, and the mint rightly waits. |
 | the probe's `mixtures` | At a load average of 350, one run reached its limit of 600 s in its fourth fault, while the mint still served. | A longer time would be a looser limit. |
 | the campaign `together` | On a very busy machine its own power cut can fail, and the reserve then stays dead. | See the last run below. |
 | the probe's `halt_and_back`, `halt_on_a_members_receipt` | The true folders wait if the backups have ordered a block. | That is the product: [bug 1242](bug-1242-true-folders-stay-closed.md). |
