@@ -4,11 +4,11 @@
 
 **The cause.** The books wrote a transfer's ending once, and nothing held them against the wallet afterwards.
 
-**The fix.** At each start, and before each new refund of an order, the shop looks its refunds by token up in the wallet. One that has come back reads `taken_back`, has an event, and counts only with what its customer had spent. A start first asks the ledger about those that a wallet has no word of, since it was restored from its words.
+**The fix.** At each start, and before each new refund of an order, the shop looks its refunds by token up in the wallet. One that has come back reads `taken_back`, has an event, and counts only with what its customer had spent. A start also asks the ledger about those that a wallet has no word of, since it was restored from its words.
 
 It is not `failed`, since a program makes a failed refund anew, and the owner may have paid that customer in another way. It needs no mark: a copy that has not heard of the return counts the refund in full, and so refunds too little.
 
-**What it costs.** The API has one more status and one more event. The books' format is the same: such a row is `done`, with less `paid` than its amount. The first start after a restore from the words reads each refund by token, and answers only then. That takes three calls each: a separate test's 400 refunds kept a shop closed for 113 s behind a gateway's default limit.
+**What it costs.** The API has one more status and one more event. The books' format is the same: such a row is `done`, with less `paid` than its amount. The first start after a restore from the words reads each refund by token, with three calls each. At first the shop opened only then, and a separate test's 1,000 refunds kept it closed for 142 s behind a gateway's default limit. It now reads them while it is open, so such a refund reads `done` until its turn has come: see [bug 1676](bug-1676-restored-order-reads-pending.md).
 
 The test is `an_order_whose_refund_was_taken_back_can_be_refunded_again_and_only_once`.
 

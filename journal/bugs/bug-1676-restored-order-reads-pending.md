@@ -1,4 +1,4 @@
-# Bug 1676: for a second after a restore, a paid order can read `pending`
+# Bug 1676: just after a restore, a shop can answer from its backup
 
 **Open.** A separate test of the last fixes found it. No money is lost.
 
@@ -8,4 +8,6 @@
 
 **What could mend it.** `recall::order` could wait for those that the start has taken up, and give error 757 meanwhile. That was not tried.
 
-**No test** shows it.
+**Two more cases.** A refund that was taken back reads `done` until the start has asked about it, which takes a minute for each 200 refunds by token. And a code that was removed and made again is gone if the shop is lost within a second, since `create_code` does not wait for its mark.
+
+**No test** shows these.

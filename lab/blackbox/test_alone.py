@@ -401,7 +401,6 @@ class Alone(InTown):
         self.take_image()
         self.mint.kill(*(f"guardian-{number}" for number in GUARDIANS))
         self.credit_alone()
-        self.mint.kill("reserve")
         (self.folder / "papers/tuesday").mkdir()
         self.mint.run("reserve", "backup", "papers/tuesday/next.backup", "--data=image")
         self.start_image()

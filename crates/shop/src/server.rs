@@ -114,11 +114,12 @@ async fn run(
     let start = async move {
         let catch_up = async {
             let is_image = recall::restore(&starter).await?;
-            // If this fails, each order's next refund asks again.
+            recall::catch_up(&starter, open).await?;
+            // This can take minutes, so the shop is open meanwhile. Each order's next refund asks anyway.
             if let Err(error) = transfers::recall_returns(&starter, None, is_image).await {
                 tracing::warn!(%error, "cannot learn which refunds were taken back");
             }
-            recall::catch_up(&starter, open).await
+            Ok(())
         };
         tokio::try_join!(catch_up, cashier::take_up(&starter, pending))?;
         future::pending().await

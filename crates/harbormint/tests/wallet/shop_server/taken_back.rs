@@ -82,6 +82,6 @@ fn a_start_after_a_restore_from_the_words_finds_a_refund_that_was_taken_back() {
     it.back_up();
     take_back(&mut it, &made);
     it.put_back(true);
-    assert_eq!(refund(&it, "one")["status"], "taken_back");
+    poll(|| Ok(refund(&it, "one")["status"] == "taken_back")).unwrap();
     it.assert_statement_adds_up();
 }
