@@ -556,7 +556,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1307](bug-1307-later-guardian-cannot-move.md): a guardian that joined later could not move while the mint was closed.
 - [1309](bug-1309-fork-from-before-the-keys.md): run files can open a fork from before the block keys. **Open.**
 - [1310](bug-1310-peak-through-faults.md): 15,000 requests a second are not held through faults. **Open.**
-- [1311](bug-1311-full-size-is-unshown.md): races, a liar and a return are not shown at full size. **Open.**
+- [1311](bug-1311-full-size-is-unshown.md): races, a liar and a return miss their limits at full size. **Open.**
 - [1312](bug-1312-seating-pauses-the-mint.md): a change of guardians pauses the mint, and its backlog drains slowly. **Partly mended.**
 - [1313](bug-1313-higher-rates-fail.md): the highest rates, and sixteen guardians on thin lines, miss their limits. **Open.**
 - [1314](bug-1314-cold-billion-is-slow.md): a billion spent notes with a cold cache miss the limit on latency. **Open.**

@@ -1,15 +1,15 @@
-# Bug 1311: races, a liar and a return are not shown at full size
+# Bug 1311: races, a liar and a return miss their limits at full size
 
-**Open.** A separate review of the promises noted it.
+**Open.** A separate review of the promises noted that they had not been run.
 
-The mint is meant to keep its p99 under a second with 300 million spent notes, at 15,000 requests a second, in three cases. None has passed on release 0.5 or since.
+The mint is meant to keep its p99 under a second with 300 million spent notes, at 15,000 requests a second, in three cases. [Each has now run twice](../runs/full-size.md), and no answer was wrong.
 
-| case | workload | on 0.5 |
+| case | workload | what is missed |
 |---|---|---|
-| double spends race | [`peak_races.toml`](../../workloads/peak_races.toml) | not run |
-| a guardian lies | [`peak_liar.toml`](../../workloads/peak_liar.toml) | not run. With a small ledger [it fails](bug-1310-peak-through-faults.md). |
-| a guardian lacks 50 million notes | [`peak_rejoin.toml`](../../workloads/peak_rejoin.toml) | A lighter form ran once. The guardian was back in 17.5 s, and no answer was wrong. It **failed** with a p99 of 2.1 s, while one gateway lost up to 65% of its time to its host. |
+| double spends race | [`peak_races.toml`](../../workloads/peak_races.toml) | The p99 is under a second, but over the workload's 500 ms. |
+| a guardian lies | [`peak_liar.toml`](../../workloads/peak_liar.toml) | With another dead, the p99 was over a second in one run. |
+| a guardian lacks 50 million notes | [`peak_rejoin.toml`](../../workloads/peak_rejoin.toml) | It is back in time. The mint then falls behind when two others die, as in [bug 1310](bug-1310-peak-through-faults.md). |
 
-`floods.toml`, `thirteen.toml` and the lossy workloads have not run on it either.
+`floods.toml`, `thirteen.toml` and the lossy workloads have not run at this size since release 0.5.
 
 **The tests** are those workloads. They need many machines, so CI runs none.
