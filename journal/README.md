@@ -186,6 +186,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [runs-after-bug-640](runs/runs-after-bug-640.md): the probe, the fault workloads and what the fixes cost.
 - [last-runs](runs/last-runs.md): the tests ten times under load, and the long checks after bug 873.
 - [closing-checks](runs/closing-checks.md): the simulator, fuzzers, planted bugs, aarch64 and the README for 0.5, and the one seed that failed.
+- [full-size](runs/full-size.md): races, a liar and a returning guardian with 300 million spent notes.
 - [last-caveats](runs/last-caveats.md): five caveats that had no verdict.
 - [long-runs](runs/long-runs.md): the bugs' first scripts, the storms, the fault workloads and an upgrade under load.
 - [A record against 179 promises](runs/record-against-179-promises.md): the separate tests behind [their table](runs/promises-at-5a532f41.md), and [the first list](runs/first-list-of-promises.md).
