@@ -639,6 +639,7 @@ One file for each bug. All are mended unless they say otherwise. [The README](..
 - [1675](bug-1675-backup-of-an-image-loses-the-spare-log.md): the backup of a disk image, in another folder, lost entries that were made alone.
 - [1676](bug-1676-restored-order-reads-pending.md): just after a restore, a shop can answer from its backup. **Open.**
 - [1677](bug-1677-run-file-vouches-for-a-later-image.md): images of one era leave a run file that vouches for images of the next. **Open.**
+- [1678](bug-1678-simulated-member-keeps-a-note-twice.md): a simulated member kept one note twice.
 - [1700](bug-1700-earlier-backup-gives-up-the-spare-log.md): a restore from an earlier backup gave up what the spare log had.
 - [1740](bug-1740-unheard-handover.md): guardians that had missed a handover at the reserve never took it from their peers.
 - [1741](bug-1741-newcomers-operator-has-no-seat.md): a later guardian's operator can be told that it has no seat. **Open.**

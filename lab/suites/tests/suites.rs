@@ -14,6 +14,8 @@ use libtest_mimic::{Arguments, Trial};
 
 const SEEDS: u64 = 200;
 const SEEDS_PER_TEST: u64 = 5;
+/// A seed in which a rotation refuses all who race for a note.
+const RACE_WITH_NO_WINNER: u64 = 7_101_892;
 
 fn main() -> ExitCode {
     let mut tests = vec![figures()];
@@ -74,7 +76,8 @@ fn parts(source: &str) -> Vec<String> {
 }
 
 fn simulator(program: &Path) -> impl Iterator<Item = Trial> {
-    (0..SEEDS / SEEDS_PER_TEST).map(|index| index * SEEDS_PER_TEST).map(move |first| {
+    let firsts = (0..SEEDS / SEEDS_PER_TEST).map(|index| index * SEEDS_PER_TEST);
+    firsts.chain([RACE_WITH_NO_WINNER]).map(move |first| {
         let mut simulate = Command::new(program.with_file_name("simulate"));
         simulate.args(["--threads=1", &format!("--seeds={first}..{}", first + SEEDS_PER_TEST)]);
         trial(format!("simulator::seeds_from_{first}"), simulate)

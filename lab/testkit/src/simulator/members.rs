@@ -337,8 +337,10 @@ impl Member {
         {
             let purse = &mut *self.members.purse.lock();
             for (has_won, notes) in inputs {
-                let is_free =
-                    |owned: &OwnedNote| purse.spent.iter().all(|spent| spent.note != owned.note);
+                // A race has no winner if its keyset is retired, and each loser then has the same note.
+                let is_free = |owned: &OwnedNote| {
+                    purse.spent.iter().chain(&purse.notes).all(|it| it.note != owned.note)
+                };
                 let notes: Vec<_> = notes.into_iter().filter(is_free).collect();
                 if has_won { &mut purse.spent } else { &mut purse.notes }.extend(notes);
             }
