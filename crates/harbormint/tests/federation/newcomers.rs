@@ -132,6 +132,11 @@ fn a_later_guardian_with_an_empty_disk_comes_back_while_the_reserve_is_down() {
         let mut newcomer = join(local, &shell, "--no-serve");
         carry(local, &format!("--add-guardian {}", code(&mut newcomer)));
         assert!(newcomer.succeeds(), "{}", shell.log());
+        for founder in local.guardians() {
+            let log = local.layout().log(founder);
+            wait_until(|| std::fs::read_to_string(&log).unwrap().contains("is in a new era"));
+        }
+        local.guardians().for_each(|it| local.wait_until_ready(it).unwrap());
         local.kill(Node::Reserve).unwrap();
 
         let line = "guardian --keys keys --data=empty --run=run --threads 2";
